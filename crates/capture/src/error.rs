@@ -40,12 +40,17 @@ pub enum CaptureFault {
          CAP_NET_ADMIN; add that, or capture the card itself"
     )]
     HiddenParent,
+    #[cfg(target_os = "linux")]
+    #[error("cannot capture through XDP: {0}")]
+    NoXdp(crate::NoXdp),
     #[error("the interface is down; bring it up with `ip link set`")]
     InterfaceDown,
     #[error("the interface is in monitor mode, and its link type (802.11) is not supported")]
     Wireless,
     #[error("the interface was removed")]
     InterfaceRemoved,
+    #[error("its XDP program was detached")]
+    XdpDetached,
     #[error("capturing needs 1 to 64 rings, of 1 MiB to 2 GiB each")]
     RingSize,
 }

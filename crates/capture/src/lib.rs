@@ -23,7 +23,9 @@ pub use error::{CaptureError, CaptureFault};
 pub use file::{CaptureFile, FrameOrigin, Interfaces, STDIN};
 pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
-pub use live::{ArrivalStamps, HostAddresses, Interface, InterfaceOptions, PollJob, PollRound};
+pub use live::{
+    ArrivalStamps, CapturePath, HostAddresses, Interface, InterfaceOptions, NoXdp, PollJob, PollRound,
+};
 pub use order::StampOrder;
 pub use overlap::MAX_OVERLAP;
 pub use records::{Listener, Notice};

@@ -43,6 +43,7 @@ pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far, pre
 pub use row::{Extra, Row};
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
+pub use tag::ether_type::BEFORE_IP;
 pub use tunnel_ends::{BusiestTunnels, TunnelCount, name_tunnel_ends, tunnel_ends};
 pub use tunnel_ports::{UdpTunnel, name_tunnel_ports, tunnel_ports};
 pub use unread::{ParserStop, TcpSearch};

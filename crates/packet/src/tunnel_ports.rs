@@ -51,8 +51,9 @@ impl UdpTunnel {
         ("juniper-mirror", UdpTunnel::JuniperMirror),
     ];
 
+    /// The tunnel that a datagram with these ports is taken for.
     #[inline(always)]
-    pub(crate) fn on(source: u16, destination: u16) -> Option<UdpTunnel> {
+    pub fn on(source: u16, destination: u16) -> Option<UdpTunnel> {
         use UdpTunnel::*;
         if let Some(kind) = tunnel_ports().and_then(|ports| UdpTunnel::among(ports, source, destination)) {
             return Some(kind);

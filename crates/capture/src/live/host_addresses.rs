@@ -1,6 +1,8 @@
 //! Tells this host's own frames by their Ethernet addresses, for captures that do not note a direction.
 
+use std::ffi::CStr;
 use std::io;
+use std::net::IpAddr;
 
 use crosstap_packet::{Frame, link_type};
 
@@ -17,33 +19,10 @@ pub struct HostAddresses {
 impl HostAddresses {
     /// Those of all interfaces in this network namespace.
     pub fn read() -> io::Result<HostAddresses> {
-        let (mut list, mut addresses) = (std::ptr::null_mut(), Vec::new());
-        // SAFETY: the list is valid until it is freed, and an address of this family is a `sockaddr_ll`.
-        unsafe {
-            if libc::getifaddrs(&mut list) != 0 {
-                return Err(io::Error::last_os_error());
-            }
-            for entry in std::iter::successors(list.as_ref(), |entry| entry.ifa_next.as_ref()) {
-                if entry
-                    .ifa_addr
-                    .as_ref()
-                    .is_some_and(|address| i32::from(address.sa_family) == libc::AF_PACKET)
-                {
-                    let address = entry.ifa_addr.cast::<libc::sockaddr_ll>().read_unaligned();
-                    addresses.extend(
-                        address
-                            .sll_addr
-                            .first_chunk::<6>()
-                            .filter(|_| address.sll_hatype == libc::ARPHRD_ETHER)
-                            .map(|&bytes| (bytes, address.sll_ifindex)),
-                    );
-                }
-            }
-            libc::freeifaddrs(list);
-        }
+        let addresses = Addresses::read()?.ethernet;
         let (mut host, mut links) =
-            (HostAddresses::of(addresses.iter().map(|&(bytes, _)| bytes).collect()), Links::new()?);
-        for (bytes, index) in addresses {
+            (HostAddresses::of(addresses.iter().map(|&(_, bytes, _)| bytes).collect()), Links::new()?);
+        for (_, bytes, index) in addresses {
             if links.get(LinkId::here(index))?.is_some_and(|link| link.is_card) {
                 host.software.retain(|other| *other != bytes);
             }
@@ -86,5 +65,65 @@ impl HostAddresses {
             }
             _ => frame.is_marked_as_hosts() && !self.software.is_empty(),
         }
+    }
+}
+
+/// The IP addresses of the interfaces that have this Ethernet address, as a port and its VLANs do. Those that an
+/// interface gives itself are left out.
+pub(super) fn ip_addresses_behind(ethernet: [u8; 6]) -> io::Result<Vec<IpAddr>> {
+    let all = Addresses::read()?;
+    let is_behind = |label: &str| {
+        // An IPv4 address may have a label, such as `eth0:1`.
+        let is_named = |name: &str| label.split(':').next() == Some(name);
+        all.ethernet.iter().any(|(name, address, _)| *address == ethernet && is_named(name))
+    };
+    let is_link_local = |address: &IpAddr| match address {
+        IpAddr::V4(address) => address.is_link_local(),
+        IpAddr::V6(address) => address.is_unicast_link_local(),
+    };
+    let wanted = all.ip.iter().filter(|(label, address)| is_behind(label) && !is_link_local(address));
+    Ok(wanted.map(|&(_, address)| address).collect())
+}
+
+/// Those of this network namespace, each with its interface's name.
+#[derive(Default)]
+struct Addresses {
+    /// With the interface's index.
+    ethernet: Vec<(String, [u8; 6], libc::c_int)>,
+    ip: Vec<(String, IpAddr)>,
+}
+
+impl Addresses {
+    fn read() -> io::Result<Addresses> {
+        let (mut list, mut all) = (std::ptr::null_mut(), Addresses::default());
+        // SAFETY: the list is valid until it is freed, and each address has the type that its family says.
+        unsafe {
+            if libc::getifaddrs(&mut list) != 0 {
+                return Err(io::Error::last_os_error());
+            }
+            for entry in std::iter::successors(list.as_ref(), |entry| entry.ifa_next.as_ref()) {
+                let (name, address) =
+                    (CStr::from_ptr(entry.ifa_name).to_string_lossy().into(), entry.ifa_addr);
+                match address.as_ref().map(|address| address.sa_family.into()) {
+                    Some(libc::AF_PACKET) => {
+                        let link = address.cast::<libc::sockaddr_ll>().read_unaligned();
+                        let bytes =
+                            link.sll_addr.first_chunk().filter(|_| link.sll_hatype == libc::ARPHRD_ETHER);
+                        all.ethernet.extend(bytes.map(|&bytes| (name, bytes, link.sll_ifindex)));
+                    }
+                    Some(libc::AF_INET) => {
+                        let ip = address.cast::<libc::sockaddr_in>().read_unaligned().sin_addr.s_addr;
+                        all.ip.push((name, ip.to_ne_bytes().into()));
+                    }
+                    Some(libc::AF_INET6) => {
+                        let ip = address.cast::<libc::sockaddr_in6>().read_unaligned().sin6_addr.s6_addr;
+                        all.ip.push((name, ip.into()));
+                    }
+                    _ => {}
+                }
+            }
+            libc::freeifaddrs(list);
+        }
+        Ok(all)
     }
 }

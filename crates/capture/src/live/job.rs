@@ -9,5 +9,9 @@ pub trait PollJob: Send {
 pub(super) type RunAll<'a> = dyn Fn(&mut [&mut dyn PollJob]) + 'a;
 
 pub(super) fn run_with(run_all: &RunAll, jobs: &mut [impl PollJob]) {
-    run_all(&mut Vec::from_iter(jobs.iter_mut().map(|job| job as &mut dyn PollJob)));
+    run_all(&mut Vec::from_iter(as_jobs(jobs)));
+}
+
+pub(super) fn as_jobs(jobs: &mut [impl PollJob]) -> impl Iterator<Item = &mut dyn PollJob> {
+    jobs.iter_mut().map(|job| job as &mut dyn PollJob)
 }

@@ -3,14 +3,18 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use libc::{c_int, ifinfomsg, nlmsghdr};
+use rustix::net::RecvFlags;
+use rustix::net::netlink::SocketAddrNetlink;
 
 use super::socket::new_socket;
 
 /// Without the lists of virtual functions, which are only sent when asked for, a reply has about 2 KiB.
 const REPLY_BYTES: usize = 32 << 10;
 const HEADERS_LEN: usize = size_of::<nlmsghdr>() + size_of::<ifinfomsg>();
+const GET_LINK: (u16, c_int) = (libc::RTM_GETLINK, libc::AF_UNSPEC);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LinkId {
@@ -30,7 +34,15 @@ pub(super) struct InterfaceState {
     pub id: LinkId,
     /// The interface on which it is stacked.
     parent: Option<LinkId>,
+    /// The other end of a veth.
+    pub peer: Option<LinkId>,
     is_bridge: bool,
+    pub has_master: bool,
+    pub address: [u8; 6],
+    /// How many have asked for promiscuous mode, apart from `ip link set`.
+    pub captures: c_int,
+    /// The number of the XDP program that it has.
+    pub xdp_program: Option<u32>,
     pub is_enabled: bool,
     pub has_carrier: bool,
     /// An `ARPHRD_` number.
@@ -49,6 +61,35 @@ pub(super) struct Counters {
     pub missed: u64,
     /// `rx_dropped`: by the driver or the kernel, before or after packet sockets had their turn.
     pub dropped: u64,
+    /// `tx_dropped`.
+    pub unsent: u64,
+}
+
+/// Becomes readable when an interface or an address of this namespace changes.
+pub(super) struct LinkChanges(OwnedFd);
+
+impl LinkChanges {
+    pub fn new() -> io::Result<LinkChanges> {
+        let socket = new_socket(libc::AF_NETLINK, libc::SOCK_RAW, libc::NETLINK_ROUTE)?;
+        let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
+        rustix::net::bind(&socket, &SocketAddrNetlink::new(0, groups as u32))?;
+        Ok(LinkChanges(socket))
+    }
+
+    /// Whether there has been one since the last call. An overflow tells that too.
+    pub fn take(&self) -> bool {
+        let next = || rustix::net::recv(&self.0, &mut [0u8; 1], RecvFlags::DONTWAIT).err();
+        std::iter::repeat_with(next)
+            .take_while(|error| matches!(*error, None | Some(rustix::io::Errno::NOBUFS)))
+            .count()
+            > 0
+    }
+}
+
+impl AsFd for LinkChanges {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
 }
 
 pub(super) struct Links {
@@ -67,38 +108,73 @@ impl Links {
         Ok(Links { socket: socket.into(), reply: vec![0; REPLY_BYTES] })
     }
 
-    /// Each of the `attributes` is a number.
-    fn ask(&mut self, flags: c_int, id: LinkId, attributes: &[(u16, c_int)]) -> io::Result<()> {
-        let mut request = vec![0; HEADERS_LEN];
-        for &(kind, value) in
-            attributes.iter().chain(&id.namespace.map(|number| (libc::IFLA_TARGET_NETNSID, number)))
-        {
-            request.extend([&8u16.to_ne_bytes()[..], &kind.to_ne_bytes(), &value.to_ne_bytes()].concat());
-        }
+    /// Sends a request of this `RTM_` kind and `AF_` family. `attributes` are encoded.
+    fn ask(
+        &mut self,
+        (kind, family): (u16, c_int),
+        flags: c_int,
+        id: LinkId,
+        attributes: &[u8],
+    ) -> io::Result<()> {
+        let mut request = [&[0; HEADERS_LEN], attributes].concat();
+        request.extend(
+            id.namespace.iter().flat_map(|number| encode(libc::IFLA_TARGET_NETNSID, &number.to_ne_bytes())),
+        );
         let len = request.len() as u32;
         request[..4].copy_from_slice(&len.to_ne_bytes());
-        request[4..6].copy_from_slice(&libc::RTM_GETLINK.to_ne_bytes());
+        request[4..6].copy_from_slice(&kind.to_ne_bytes());
         request[6..8].copy_from_slice(&((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes());
+        request[16] = family as u8;
         request[20..24].copy_from_slice(&id.index.to_ne_bytes());
         self.socket.write_all(&request)
     }
 
-    /// The interfaces that this one is the master of.
-    pub fn members(&mut self, master: LinkId) -> io::Result<Vec<InterfaceState>> {
-        self.ask(libc::NLM_F_DUMP, LinkId { index: 0, ..master }, &[(libc::IFLA_MASTER, master.index)])?;
-        let mut members = Vec::new();
+    /// Reads the reply to a dump.
+    fn read_all<T>(&mut self, read: impl Fn(&[u8]) -> io::Result<T>) -> io::Result<Vec<T>> {
+        let mut all = Vec::new();
         loop {
             let len = self.socket.read(&mut self.reply)?;
             let mut rest = &self.reply[..len];
             while !rest.is_empty() {
-                if u16::from_ne_bytes(field(rest, 4)?) != libc::RTM_NEWLINK {
-                    return Ok(members);
+                if c_int::from(u16::from_ne_bytes(field(rest, 4)?)) < libc::NLMSG_MIN_TYPE {
+                    return Ok(all);
                 }
                 let len = (u32::from_ne_bytes(field(rest, 0)?) as usize).max(HEADERS_LEN);
-                members.push(describe(rest.get(..len).unwrap_or(rest), master.namespace)?);
+                all.push(read(rest.get(..len).unwrap_or(rest))?);
                 rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
             }
         }
+    }
+
+    /// The interfaces that this one is the master of.
+    pub fn members(&mut self, master: LinkId) -> io::Result<Vec<InterfaceState>> {
+        let filter = encode(libc::IFLA_MASTER, &master.index.to_ne_bytes());
+        self.ask(GET_LINK, libc::NLM_F_DUMP, LinkId { index: 0, ..master }, &filter)?;
+        self.read_all(|message| describe(message, master.namespace))
+    }
+
+    /// Whether an interface of this namespace unwraps ERSPAN.
+    pub fn has_erspan(&mut self) -> io::Result<bool> {
+        self.ask(GET_LINK, libc::NLM_F_DUMP, LinkId::default(), &[])?;
+        let is_erspan = |message: &[u8]| {
+            Ok(matches!(
+                kind(message.get(HEADERS_LEN..).unwrap_or_default()),
+                Some(b"erspan\0" | b"ip6erspan\0")
+            ))
+        };
+        Ok(self.read_all(is_erspan)?.contains(&true))
+    }
+
+    /// Whether an interface also listens to unicast addresses that are not its own, as it does below a macvlan.
+    pub fn has_further_addresses(&mut self, index: c_int) -> io::Result<bool> {
+        /// The message's header, and a `struct ndmsg`.
+        const ENTRY_LEN: usize = size_of::<nlmsghdr>() + 12;
+        self.ask((libc::RTM_GETNEIGH, libc::AF_BRIDGE), libc::NLM_F_DUMP, LinkId::here(index), &[])?;
+        let is_unicast = |message: &[u8]| {
+            let address = attribute(message.get(ENTRY_LEN..).unwrap_or_default(), libc::NDA_LLADDR);
+            Ok(address.and_then(<[u8]>::first).is_some_and(|byte| byte & 1 == 0))
+        };
+        Ok(self.read_all(is_unicast)?.contains(&true))
     }
 
     /// The interfaces whose frames it gets, and whose drops it does not count.
@@ -110,9 +186,14 @@ impl Links {
         }
     }
 
+    /// How many frames a veth's other end has failed to send.
+    pub fn unsent_by_peer(&mut self, link: &InterfaceState) -> io::Result<Option<u64>> {
+        Ok(link.peer.map(|peer| self.get(peer)).transpose()?.flatten().map(|peer| peer.counters.unsent))
+    }
+
     /// `None` if there is no such interface.
     pub fn get(&mut self, id: LinkId) -> io::Result<Option<InterfaceState>> {
-        self.ask(0, id, &[])?;
+        self.ask(GET_LINK, 0, id, &[])?;
         // The kernel has answered by the time the write returns.
         let len = self.socket.read(&mut self.reply)?;
         let reply = &self.reply[..len];
@@ -125,22 +206,31 @@ impl Links {
 }
 
 fn describe(message: &[u8], namespace: Option<c_int>) -> io::Result<InterfaceState> {
+    const IFLA_XDP_PROG_ID: u16 = 4;
     let [index, flags] = [field(message, 20)?, field(message, 24)?].map(c_int::from_ne_bytes);
     let (hardware, rest) =
         (u16::from_ne_bytes(field(message, 18)?), message.get(HEADERS_LEN..).unwrap_or_default());
     let number =
         |kind| attribute(rest, kind).and_then(<[u8]>::first_chunk).copied().map(c_int::from_ne_bytes);
     // Only software interfaces have a kind. A bond or team adds up the counters of its cards.
-    let kind = attribute(rest, libc::IFLA_LINKINFO).and_then(|info| attribute(info, libc::IFLA_INFO_KIND));
+    let kind = kind(rest);
     let is_bundle = matches!(kind, Some(b"bond\0" | b"team\0"));
     // The link of one end of a pair is the other end.
-    let parent =
-        number(libc::IFLA_LINK).filter(|&index| index != 0 && !matches!(kind, Some(b"veth\0" | b"netkit\0")));
-    let parent =
-        parent.map(|index| LinkId { namespace: number(libc::IFLA_LINK_NETNSID).or(namespace), index });
+    let other = number(libc::IFLA_LINK).filter(|&index| index != 0);
+    let other = other.map(|index| LinkId { namespace: number(libc::IFLA_LINK_NETNSID).or(namespace), index });
+    let program =
+        attribute(rest, libc::IFLA_XDP).and_then(|xdp| attribute(xdp, IFLA_XDP_PROG_ID)?.first_chunk());
     Ok(InterfaceState {
         id: LinkId { namespace, index },
-        parent,
+        parent: other.filter(|_| !matches!(kind, Some(b"veth\0" | b"netkit\0"))),
+        peer: other.filter(|_| matches!(kind, Some(b"veth\0"))),
+        has_master: number(libc::IFLA_MASTER).is_some(),
+        address: attribute(rest, libc::IFLA_ADDRESS)
+            .and_then(<[u8]>::first_chunk)
+            .copied()
+            .unwrap_or_default(),
+        captures: number(libc::IFLA_PROMISCUITY).unwrap_or(0) - c_int::from(flags & libc::IFF_PROMISC != 0),
+        xdp_program: program.copied().map(u32::from_ne_bytes),
         is_bridge: matches!(kind, Some(b"bridge\0")),
         is_enabled: flags & libc::IFF_UP != 0,
         has_carrier: flags & libc::IFF_LOWER_UP != 0,
@@ -149,6 +239,15 @@ fn describe(message: &[u8], namespace: Option<c_int>) -> io::Result<InterfaceSta
         is_bundle,
         counters: counters(rest)?,
     })
+}
+
+fn kind(attributes: &[u8]) -> Option<&[u8]> {
+    attribute(attribute(attributes, libc::IFLA_LINKINFO)?, libc::IFLA_INFO_KIND)
+}
+
+/// An attribute whose value is a number.
+fn encode(kind: u16, value: &[u8; 4]) -> Vec<u8> {
+    [&8u16.to_ne_bytes()[..], &kind.to_ne_bytes(), value].concat()
 }
 
 fn attribute(mut attributes: &[u8], kind: u16) -> Option<&[u8]> {
@@ -166,6 +265,7 @@ fn counters(attributes: &[u8]) -> io::Result<Counters> {
     // Places in `struct rtnl_link_stats64`.
     const ERRORS: usize = 4;
     const DROPPED: usize = 6;
+    const UNSENT: usize = 7;
     /// Wrong lengths, overruns, wrong checksums, framing errors and full FIFOs.
     const KINDS_OF_ERROR: [usize; 5] = [10, 11, 12, 13, 14];
     const MISSED: usize = 15;
@@ -180,6 +280,7 @@ fn counters(attributes: &[u8]) -> io::Result<Counters> {
         let by_kind = KINDS_OF_ERROR.into_iter().map(counter).sum::<io::Result<u64>>()?;
         counters.missed = counter(ERRORS)?.max(by_kind) + counter(MISSED)?;
         counters.dropped = counter(DROPPED)?;
+        counters.unsent = counter(UNSENT)?;
     }
     Ok(counters)
 }

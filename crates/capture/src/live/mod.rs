@@ -10,9 +10,11 @@ mod host_addresses;
 mod job;
 mod link;
 mod losses;
+mod mapping;
 mod members;
 mod merge;
 mod offload;
+mod path;
 mod ring;
 mod round;
 mod scan;
@@ -20,6 +22,7 @@ mod slot;
 mod socket;
 mod ties;
 mod witness;
+mod xdp;
 
 use std::collections::VecDeque;
 use std::io;
@@ -33,19 +36,22 @@ use self::below::{Below, unless_removed};
 use self::handlers::Handlers;
 pub use self::host_addresses::HostAddresses;
 pub use self::job::PollJob;
-use self::job::{RunAll, run_with};
+use self::job::{RunAll, as_jobs};
 use self::link::{Counters, LinkId, Links};
 use self::losses::Losses;
+use self::mapping::Mapping;
 use self::members::Members;
 use self::merge::RingMerge;
-use self::offload::{MERGED_BYTES, SegmentSizes, is_merged};
+use self::offload::{MERGED_BYTES, SegmentSizes};
+pub use self::path::{CapturePath, NoXdp};
 use self::ring::Ring;
 pub use self::round::PollRound;
 use self::round::{RingFrames, WaitingFrame};
-use self::scan::{RingScan, ScanFindings, hides_tunnelled_frames};
+use self::scan::{FrameRing, Progress, RingScan, ScanTerms, hides_tunnelled_frames};
 pub use self::socket::ArrivalStamps;
 use self::socket::Socket;
 use self::witness::Witness;
+use self::xdp::Xdp;
 use crate::{CaptureError, CaptureFault};
 
 /// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a slot.
@@ -54,15 +60,13 @@ const ROUND: Duration = Duration::from_millis(5);
 const IN_FLIGHT_NS: u64 = 20_000_000;
 /// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
 const CARD_COUNTER_DELAY: Micros = Micros::from_millis(2_500);
-/// A round takes at most so many of a ring's frames, so that the kernel gets the first of a backlog back early.
-const ROUND_FRAMES: usize = 32_768;
-/// A ring that has been read this far ahead of another gives few frames a round, since they would only wait.
-/// That happens once a full ring has spilled into it.
-const FAR_AHEAD_NS: u64 = 100_000_000;
+/// Beside XDP, the ring for what the host sends is so many times smaller than the pool.
+const SENT_SHARE: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InterfaceOptions {
-    /// How many rings the kernel spreads the frames over.
+    pub path: CapturePath,
+    /// How many packet rings the kernel spreads the frames over.
     pub rings: usize,
     /// Kernel memory for all rings together. It decides how long a pause of the reader loses nothing.
     pub buffer_bytes: usize,
@@ -70,7 +74,7 @@ pub struct InterfaceOptions {
 
 impl Default for InterfaceOptions {
     fn default() -> InterfaceOptions {
-        InterfaceOptions { rings: 4, buffer_bytes: 1 << 30 }
+        InterfaceOptions { path: CapturePath::Auto, rings: 4, buffer_bytes: 1 << 30 }
     }
 }
 
@@ -91,7 +95,18 @@ pub struct Interface {
     name: String,
     index: i32,
     link_type: u16,
+    /// Beside XDP, they have only what the host sends.
     rings: Vec<Ring>,
+    xdp: Result<Xdp, NoXdp>,
+    /// Each ring's, and then XDP's.
+    memories: Arc<[Arc<Mapping>]>,
+    /// The XDP program that the interface had at the last round.
+    xdp_program: Option<u32>,
+    /// Whether the agents that were there at the start stamp frames in XDP, and so earlier than these rings.
+    is_beside_xdp: bool,
+    bounds_stamps: bool,
+    /// How many frames a veth's other end has failed to send. With XDP, only that end counts a full queue.
+    peer_unsent: Option<u64>,
     links: Links,
     /// As they were last read.
     counters: Counters,
@@ -114,7 +129,8 @@ pub struct Interface {
     last_round: Instant,
     last_round_ns: u64,
     was_up: bool,
-    removed_ns: Option<u64>,
+    /// When it was found that no more frames can come, and why.
+    end: Option<(u64, fn() -> CaptureFault)>,
 }
 
 impl Interface {
@@ -139,8 +155,19 @@ impl Interface {
         }
         let is_ethernet = matches!(link.hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
         let link_type = if is_ethernet { link_type::ETHERNET } else { link_type::RAW };
+        let xdp = match path::start_xdp(options.path, &mut links, &link, options.buffer_bytes) {
+            Err(why) if options.path == CapturePath::Xdp && !why.may_pass() => {
+                return Err(CaptureFault::NoXdp(why));
+            }
+            xdp => xdp,
+        };
+        // XDP does not see what the host sends.
+        let (count, ring_bytes) = match xdp {
+            Ok(_) => (1, (options.buffer_bytes / SENT_SHARE).clamp(1 << 20, 2 << 30)),
+            Err(_) => (options.rings, ring_bytes),
+        };
         let (mut rings, mut group) = (Vec::new(), None);
-        for _ in 0..options.rings {
+        for _ in 0..count {
             let ring = Ring::new(Socket::new(is_ethernet)?, ring_bytes, filter::OTHER_BYTES)?;
             // Between binding and joining the group, a socket would get its own copy of every frame.
             ring.socket.set_filter(filter::NOTHING)?;
@@ -150,11 +177,15 @@ impl Interface {
         }
         let slots = rings.iter().map(|ring| ring.slots).sum();
         let (segment_sizes, program) =
-            SegmentSizes::new(slots, link.hardware).map_err(|error| match error.kind() {
+            SegmentSizes::new(slots, link.hardware, xdp.is_ok()).map_err(|error| match error.kind() {
                 io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
                 _ => CaptureFault::NoFilter(error),
             })?;
-        rings[0].socket.set_promiscuous(index)?;
+        let mut is_beside_xdp = false;
+        if xdp.is_err() {
+            rings[0].socket.set_promiscuous(index)?;
+            is_beside_xdp = path::wait_for_other_agents(index);
+        }
         let mut below = Below::default();
         below.read(&mut links, &link).map_err(denied_as(CaptureFault::HiddenParent))?;
         let opening_ns = wall_clock_ns();
@@ -162,11 +193,21 @@ impl Interface {
         // Until now, the kernel counted as dropped every frame of a protocol that the host does not speak.
         let link = links.get(LinkId::here(index))?.ok_or(CaptureFault::NoSuchInterface)?;
         below.read(&mut links, &link)?;
+        let mut memories = Vec::from_iter(rings.iter().map(|ring| Arc::clone(&ring.memory)));
+        memories.extend(xdp.iter().map(|xdp| Arc::clone(&xdp.memory)));
+        let queues = rings.len() + xdp.as_ref().map_or(0, |xdp| xdp.lanes.len());
+        let peer_unsent = if xdp.is_ok() { links.unsent_by_peer(&link)? } else { None };
         Ok(Interface {
             name: name.to_owned(),
             index,
             link_type,
             rings,
+            xdp,
+            memories: memories.into(),
+            xdp_program: link.xdp_program,
+            is_beside_xdp,
+            bounds_stamps: false,
+            peer_unsent,
             links,
             counters: link.counters,
             is_card: link.is_card,
@@ -177,20 +218,30 @@ impl Interface {
             handlers: Handlers::default(),
             losses: Losses::default(),
             witness: None,
-            waiting: RingMerge::new(options.rings),
+            waiting: RingMerge::new(queues),
             given: VecDeque::new(),
             started: CaptureTime::from_micros(wall_clock_ns() / 1000 + 1),
             watermark_ns: opening_ns,
             last_round: Instant::now(),
             last_round_ns: opening_ns,
             was_up: link.has_carrier,
-            removed_ns: None,
+            end: None,
         })
     }
 
     /// The time from which every frame is either captured or in a gap.
     pub fn started(&self) -> CaptureTime {
         self.started
+    }
+
+    /// Why it reads the packet rings. `None` if it captures through XDP.
+    pub fn why_no_xdp(&self) -> Option<&NoXdp> {
+        self.xdp.as_ref().err()
+    }
+
+    /// Whether XDP lets all frames go up the host's stack, since something else wants them.
+    pub fn is_shared(&self) -> bool {
+        self.xdp.as_ref().is_ok_and(Xdp::is_shared)
     }
 
     /// How long after a loss the interface may report it.
@@ -201,9 +252,10 @@ impl Interface {
     /// Says whether frames that come without a timestamp need a [bound](crosstap_packet::FrameNotes::stamp_bound_us).
     /// The kernel then copies each frame once more. A card's frames all have a timestamp.
     pub fn set_bounds_stamps(&mut self, bounds_stamps: bool) -> io::Result<()> {
+        self.bounds_stamps = bounds_stamps;
         if !bounds_stamps {
             self.witness = None;
-        } else if self.witness.is_none() && !self.is_card {
+        } else if self.witness.is_none() && !self.is_card && self.xdp.is_err() && !self.is_beside_xdp {
             self.witness = Some(Witness::open(self.index)?);
         }
         Ok(())
@@ -222,7 +274,7 @@ impl Interface {
         run_all: impl Fn(&mut [&mut dyn PollJob]),
     ) -> Result<PollRound, CaptureError> {
         let mut list = self.release();
-        if !self.rings.iter().any(|ring| ring.has_backlog) {
+        if !self.progress().any(|progress| progress.has_backlog) {
             std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
         }
         self.last_round = Instant::now();
@@ -238,9 +290,9 @@ impl Interface {
         self.segment_sizes.collect(given_ns, wall_clock_ns);
         // SAFETY: the ring has found the frame, and holds its slot until this round is dropped.
         let data = |frame: &WaitingFrame| unsafe {
-            self.rings[usize::from(frame.ring)].memory.bytes(frame.offset, frame.len.into())
+            self.memories[usize::from(frame.ring)].bytes(frame.offset, frame.len.into())
         };
-        let merged = list.iter_mut().filter(|frame| is_merged(frame.len.into(), frame.wire_len));
+        let merged = list.iter_mut().filter(|frame| frame.is_merged);
         for frame in merged.take(self.waiting_merged) {
             let (link_type, wire_len, data) = (self.link_type, frame.wire_len, data(frame));
             let found = Frame { time: CaptureTime::ZERO, link_type, wire_len, data };
@@ -259,13 +311,16 @@ impl Interface {
                 frame.notes.stamp_bound_us = witness.bound_us(data(frame), frame.time_ns);
             }
         }
+        if self.is_beside_xdp && self.bounds_stamps {
+            list.iter_mut().for_each(|frame| frame.notes.has_own_stamp |= !frame.notes.is_sent);
+        }
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         let has_lro = self.below.cards().chain([self.index]).any(|index| self.rings[0].socket.has_lro(index));
         let is_inexact = has_lro && list.iter().any(|frame| frame.notes.segment_len.is_some());
         let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
         let gap_until = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
         self.was_up = is_up;
-        let rings = self.rings.iter().map(|ring| Arc::clone(&ring.memory)).collect();
+        let rings = Arc::clone(&self.memories);
         let frames = Arc::new(RingFrames { list, rings, link_type: self.link_type });
         self.given.push_back((Arc::clone(&frames), self.watermark_ns));
         Ok(PollRound { gap_until, dropped, is_up, has_lro, moved, frames, watermark })
@@ -284,37 +339,57 @@ impl Interface {
         let first = self.given.iter().find_map(|(frames, _)| frames.list.first());
         let unused_ns = first.map_or(unused_ns, |first| first.time_ns.min(unused_ns));
         self.rings.iter_mut().for_each(|ring| ring.release_before(unused_ns));
+        self.xdp.iter_mut().flat_map(|xdp| &mut xdp.lanes).for_each(|lane| lane.release_before(unused_ns));
         list
+    }
+
+    fn progress(&self) -> impl Iterator<Item = Progress> {
+        let lanes = self.xdp.iter().flat_map(|xdp| &xdp.lanes);
+        self.rings.iter().map(Ring::progress).chain(lanes.map(FrameRing::progress))
     }
 
     /// The frames known to be lost since the last round, and whether the interface stayed up.
     fn check_link(&mut self, now_ns: u64) -> Result<(u64, bool), CaptureFault> {
-        if self.removed_ns.is_some_and(|removed_ns| removed_ns <= self.watermark_ns) {
-            return Err(CaptureFault::InterfaceRemoved);
+        if let Some((_, fault)) = self.end.filter(|&(end_ns, _)| end_ns <= self.watermark_ns) {
+            return Err(fault());
         }
-        let dropped: u64 =
-            self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<_>>()?;
+        let (mut dropped, is_misdated) = self.xdp.as_mut().map_or((0, false), |xdp| xdp.look(now_ns));
+        dropped +=
+            self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<u64>>()?;
         let had_outage = self.rings[0].socket.take_outage()?;
         // A removal unbinds the sockets, even if an interface has the same index again by now.
         let is_bound = self.rings[0].socket.bound_index()? == self.index;
         let Some(link) = self.links.get(LinkId::here(self.index))?.filter(|_| is_bound) else {
-            self.removed_ns.get_or_insert(now_ns);
+            self.end.get_or_insert((now_ns, || CaptureFault::InterfaceRemoved));
             return Ok((dropped, false));
         };
         unless_removed(self.handlers.bind(self.index))?;
         let below = self.below.read(&mut self.links, &link)?;
         // A driver may reset its counters, which comes with an outage.
         let (before, now) = (std::mem::replace(&mut self.counters, link.counters), link.counters);
+        let mut unsent = 0;
+        if let Some(earlier) = &mut self.peer_unsent
+            && let Some(total) = self.links.unsent_by_peer(&link)?
+        {
+            unsent = total.saturating_sub(std::mem::replace(earlier, total));
+        }
+        // Both ends of a veth count a frame that is too long.
         self.losses.handle_reading(
-            now.dropped.saturating_sub(before.dropped) + below.dropped,
+            now.dropped.saturating_sub(before.dropped + unsent) + below.dropped,
             now_ns,
             wall_clock_ns(),
         );
         (0..below.unhandled).for_each(|_| self.losses.handle_unhandled(now_ns));
         let has_members = self.members.have_stayed_up(&below.members);
-        let is_up =
-            has_members && !had_outage && link.has_carrier && now.carrier_changes == before.carrier_changes;
-        Ok((dropped + below.missed + now.missed.saturating_sub(before.missed), is_up))
+        // A card restarts its queues when it gains or loses a program.
+        let has_restarted = std::mem::replace(&mut self.xdp_program, link.xdp_program) != link.xdp_program;
+        if has_restarted && self.xdp.is_ok() {
+            self.end.get_or_insert((now_ns, || CaptureFault::XdpDetached));
+        }
+        let has_stayed = now.carrier_changes == before.carrier_changes && !(has_restarted && self.is_card);
+        let is_whole = !is_misdated && self.end.is_none();
+        let is_up = has_members && !had_outage && link.has_carrier && has_stayed && is_whole;
+        Ok((dropped + unsent + below.missed + now.missed.saturating_sub(before.missed), is_up))
     }
 
     /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.
@@ -323,30 +398,21 @@ impl Interface {
         // A frame that comes after its time has passed, or from the future, is due at once.
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
         let has_stepped_back = now_ns < self.last_round_ns;
-        let backlogs = self.rings.iter().filter(|ring| ring.has_backlog);
-        let far_ns = backlogs.map(|ring| ring.covered_ns + FAR_AHEAD_NS).min().unwrap_or(u64::MAX);
-        let mut scans = Vec::new();
-        for (index, (ring, queue)) in (0..).zip(self.rings.iter_mut().zip(self.waiting.queues())) {
-            let most_frames = match () {
-                _ if has_stepped_back => usize::MAX,
-                _ if ring.covered_ns > far_ns => ROUND_FRAMES / 128,
-                _ => ROUND_FRAMES,
-            };
-            scans.push(RingScan {
-                ring,
-                queue,
-                handlers: &self.handlers,
-                index,
-                link_type: self.link_type,
-                now_ns,
-                stand_in_ns,
-                most_frames,
-                findings: ScanFindings::default(),
-            });
-        }
-        run_with(run_all, &mut scans);
+        let backlogs = self.progress().filter(|progress| progress.has_backlog);
+        let slowest_ns = backlogs.map(|progress| progress.covered_ns).min().unwrap_or(u64::MAX);
+        let (handlers, link_type) = (&self.handlers, self.link_type);
+        let terms = ScanTerms { handlers, link_type, now_ns, stand_in_ns, has_stepped_back, slowest_ns };
+        let (mut queues, pool) = (self.waiting.queues().iter_mut(), self.rings.len() as u8);
+        let rings = (0..).zip(self.rings.iter_mut().zip(&mut queues));
+        let mut rings =
+            Vec::from_iter(rings.map(|(index, (ring, queue))| RingScan::new(ring, queue, index, &terms)));
+        let lanes = self.xdp.iter_mut().flat_map(|xdp| &mut xdp.lanes).zip(queues);
+        let mut lanes = Vec::from_iter(lanes.map(|(lane, queue)| RingScan::new(lane, queue, pool, &terms)));
+        run_all(&mut Vec::from_iter(as_jobs(&mut rings).chain(as_jobs(&mut lanes))));
+        let findings =
+            rings.into_iter().map(|scan| scan.findings).chain(lanes.into_iter().map(|scan| scan.findings));
         let (mut covered_ns, mut moved_ns) = (now_ns, 0);
-        for findings in Vec::from_iter(scans.into_iter().map(|scan| scan.findings)) {
+        for findings in Vec::from_iter(findings) {
             covered_ns = covered_ns.min(findings.covered_ns);
             self.waiting_merged += findings.merged;
             moved_ns = moved_ns.max(findings.moved_ns);

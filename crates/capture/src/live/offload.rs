@@ -9,10 +9,12 @@ use std::io;
 use std::num::NonZeroU16;
 use std::os::fd::OwnedFd;
 
-use libc::{BPF_ADD, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_MUL, BPF_RSH, BPF_XOR};
+use libc::{BPF_ADD, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_MUL, BPF_RSH, BPF_W, BPF_XOR};
 
 use super::bpf::Operand::{In, Number};
-use super::bpf::{ARGUMENTS, BPF_JLE, BPF_JNE, FRAME, Program, RESULT, Register, RingBuffer, STACK};
+use super::bpf::{
+    ARGUMENTS, BPF_DW, BPF_JLE, BPF_JNE, FRAME, Program, RESULT, Register, RingBuffer, STACK, helper,
+};
 use super::filter::{OTHER_BYTES, PLAIN_TCP_BYTES};
 
 /// What is kept of a merged frame that is plain TCP, and of another. A shorter one loses its last byte or two.
@@ -37,9 +39,10 @@ pub(super) struct SegmentSizes {
 
 impl SegmentSizes {
     /// For rings with so many slots in all. It also returns their filter, for an interface of this `ARPHRD_` type.
-    pub fn new(slots: usize, hardware: u16) -> io::Result<(SegmentSizes, OwnedFd)> {
+    /// That may keep only what the host sends.
+    pub fn new(slots: usize, hardware: u16, only_sent: bool) -> io::Result<(SegmentSizes, OwnedFd)> {
         let notes = RingBuffer::new(slots)?;
-        let filter = filter(hardware, &notes).load_as_socket_filter()?;
+        let filter = filter(hardware, only_sent, &notes).load_as_socket_filter()?;
         Ok((SegmentSizes { notes, sizes: Default::default(), older_until_ns: 0 }, filter))
     }
 
@@ -76,7 +79,7 @@ impl SegmentSizes {
     }
 }
 
-fn filter(hardware: u16, notes: &RingBuffer) -> Program {
+fn filter(hardware: u16, only_sent: bool, notes: &RingBuffer) -> Program {
     // Places in `struct __sk_buff`.
     const LEN: i16 = 0;
     const PKT_TYPE: i16 = 4;
@@ -84,13 +87,14 @@ fn filter(hardware: u16, notes: &RingBuffer) -> Program {
     let [len, kept, size] = [7, 8, 9].map(Register);
     let number = |number: u32| Number(number as i32);
     let mut program = Program::default();
-    program.set(FRAME, In(ARGUMENTS[0])).load_field(len, LEN).set(kept, number(OTHER_BYTES));
-    if hardware == libc::ARPHRD_LOOPBACK {
-        // It shows each frame leaving and again arriving.
-        program.load_field(RESULT, PKT_TYPE);
-        program.unless((RESULT, BPF_JNE, Number(libc::PACKET_OUTGOING.into())), |program| {
-            program.exit(Number(0))
-        });
+    program.set(FRAME, In(ARGUMENTS[0])).load(BPF_W, len, (FRAME, LEN)).set(kept, number(OTHER_BYTES));
+    // A loopback interface shows each frame leaving and again arriving.
+    if only_sent || hardware == libc::ARPHRD_LOOPBACK {
+        program.load(BPF_W, RESULT, (FRAME, PKT_TYPE));
+        program.unless(
+            (RESULT, if only_sent { BPF_JEQ } else { BPF_JNE }, Number(libc::PACKET_OUTGOING.into())),
+            |program| program.exit(Number(0)),
+        );
     }
     if matches!(hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK) {
         // A load past a frame's end would drop the frame uncounted. The kernel has already taken off one VLAN tag.
@@ -105,7 +109,9 @@ fn filter(hardware: u16, notes: &RingBuffer) -> Program {
             program
         });
     }
-    program.load_field(size, GSO_SIZE).unless((size, BPF_JGT, Number(0)), |program| program.exit(In(kept)));
+    program
+        .load(BPF_W, size, (FRAME, GSO_SIZE))
+        .unless((size, BPF_JGT, Number(0)), |program| program.exit(In(kept)));
 
     program.set(RESULT, In(kept)).set(kept, number(MERGED_BYTES[0]));
     program
@@ -127,26 +133,31 @@ fn filter(hardware: u16, notes: &RingBuffer) -> Program {
 
 /// Hashes the frame as [`SegmentSizes::of`] does.
 fn note_size(program: &mut Program, [len, kept, size]: [Register; 3], notes: &RingBuffer) {
-    const SKB_LOAD_BYTES: i32 = 26;
-    const RINGBUF_OUTPUT: i32 = 130;
     const NO_WAKEUP: i32 = 1;
-    let ([first, second, third, fourth], start) = (ARGUMENTS, -(HASHED_BYTES as i16));
+    let ([first, second, third, fourth, _], start) = (ARGUMENTS, -(HASHED_BYTES as i16));
     let words = || (start..0).step_by(8);
     program.set(RESULT, Number(0));
-    words().for_each(|at| _ = program.store_on_stack(at, RESULT));
+    words().for_each(|at| _ = program.store(BPF_DW, (STACK, at), In(RESULT)));
     program.set(first, In(FRAME)).set(second, Number(0));
-    program.set(third, In(STACK)).compute(BPF_ADD, third, Number(start.into())).set(fourth, In(kept));
+    program.set_sum(third, STACK, start.into()).set(fourth, In(kept));
     let most = || Number(HASHED_BYTES as i32);
-    program.unless((fourth, BPF_JLE, most()), |program| program.set(fourth, most())).call(SKB_LOAD_BYTES);
+    program
+        .unless((fourth, BPF_JLE, most()), |program| program.set(fourth, most()))
+        .call(helper::SKB_LOAD_BYTES);
 
     let (hash, odd, word) = (len, first, second);
     program.set_wide(odd, ODD);
     for at in words() {
-        program.load_from_stack(word, at).compute(BPF_MUL, hash, In(odd)).compute(BPF_XOR, hash, In(word));
+        program.load(BPF_DW, word, (STACK, at)).compute(BPF_MUL, hash, In(odd)).compute(
+            BPF_XOR,
+            hash,
+            In(word),
+        );
         program.compute(BPF_MUL, hash, In(odd)).set(word, In(hash));
         program.compute(BPF_RSH, word, Number(32)).compute(BPF_XOR, hash, In(word));
     }
-    program.store_on_stack(-16, hash).store_on_stack(-8, size).set_map(first, notes);
-    program.set(second, In(STACK)).compute(BPF_ADD, second, Number(-16));
-    program.set(third, Number(16)).set(fourth, Number(NO_WAKEUP)).call(RINGBUF_OUTPUT);
+    program.store(BPF_DW, (STACK, -16), In(hash)).store(BPF_DW, (STACK, -8), In(size));
+    program.set_map(first, &notes.map);
+    program.set_sum(second, STACK, -16);
+    program.set(third, Number(16)).set(fourth, Number(NO_WAKEUP)).call(helper::RINGBUF_OUTPUT);
 }

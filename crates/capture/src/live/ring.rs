@@ -4,13 +4,12 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use crosstap_packet::{CACHE_LINE_BYTES, prefetch};
-
-use super::slot::Found;
+use super::mapping::Mapping;
+use super::scan::{Found, FrameRing, Progress};
+use super::slot::found_in;
 use super::socket::Socket;
 
 /// The largest page size, of which a block must be a multiple.
@@ -29,57 +28,7 @@ pub(super) struct Ring {
     oldest: usize,
     /// The time of each one's frame.
     held: VecDeque<u64>,
-    /// Every frame that entered the ring before this time has been collected.
-    pub covered_ns: u64,
-    /// Whether [`Ring::collect`] has left frames.
-    pub has_backlog: bool,
-}
-
-/// Memory that is shared with the kernel.
-pub(super) struct Mapping {
-    pub start: *mut u8,
-    len: usize,
-}
-
-// SAFETY: the mapping belongs to no thread.
-unsafe impl Send for Mapping {}
-// SAFETY: this side writes to it only atomically.
-unsafe impl Sync for Mapping {}
-
-impl Mapping {
-    pub fn new(fd: RawFd, offset: usize, len: usize, access: libc::c_int) -> io::Result<Mapping> {
-        // SAFETY: a new mapping at an address of the kernel's choice touches no existing memory.
-        match unsafe {
-            libc::mmap(std::ptr::null_mut(), len, access, libc::MAP_SHARED, fd, offset as libc::off_t)
-        } {
-            libc::MAP_FAILED => Err(io::Error::last_os_error()),
-            start => Ok(Mapping { start: start.cast(), len }),
-        }
-    }
-
-    /// # Safety
-    /// They lie in a slot that the reader owns, and that is not released while they are in use.
-    #[inline]
-    pub unsafe fn bytes(&self, offset: u32, len: usize) -> &[u8] {
-        // SAFETY: the kernel writes nothing to a slot that it has handed over.
-        unsafe { std::slice::from_raw_parts(self.start.add(offset as usize), len) }
-    }
-
-    /// Starts loading up to three cache lines' worth of bytes, without a branch on how many.
-    #[inline]
-    pub fn prefetch(&self, offset: u32, len: usize) {
-        for at in [0, len.min(CACHE_LINE_BYTES), len.min(2 * CACHE_LINE_BYTES), len.min(3 * CACHE_LINE_BYTES)]
-        {
-            prefetch(self.start.wrapping_add(offset as usize + at));
-        }
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: this is the mapping made in `new`, and nothing borrows from it any more.
-        unsafe { libc::munmap(self.start.cast(), self.len) };
-    }
+    progress: Progress,
 }
 
 impl Ring {
@@ -110,8 +59,7 @@ impl Ring {
             block_slots,
             oldest: 0,
             held: VecDeque::new(),
-            covered_ns: 0,
-            has_backlog: false,
+            progress: Progress::default(),
         })
     }
 
@@ -129,17 +77,19 @@ impl Ring {
     fn is_written(&self, later: usize) -> bool {
         later < self.slots && self.status(later).load(Ordering::Acquire) & libc::TP_STATUS_USER != 0
     }
+}
 
-    /// Takes over up to `most_frames` of the slots that the kernel has written. `found` gets each frame, and returns
-    /// the time that it gives the frame.
-    ///
-    /// Returns a time, at most `now_ns`, before which no further frame entered the ring.
-    pub fn collect(&mut self, now_ns: u64, most_frames: usize, mut found: impl FnMut(Found) -> u64) -> u64 {
+impl FrameRing for Ring {
+    fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    fn collect(&mut self, now_ns: u64, most_frames: usize, mut found: impl FnMut(Found) -> u64) -> u64 {
         let held_before = self.held.len();
-        self.has_backlog = false;
+        self.progress.has_backlog = false;
         while self.is_written(self.held.len()) {
             if self.held.len() - held_before == most_frames {
-                self.has_backlog = true;
+                self.progress.has_backlog = true;
                 break;
             }
             // Another CPU wrote the slots.
@@ -148,19 +98,18 @@ impl Ring {
             let offset = self.offset(self.held.len()) as u32;
             // SAFETY: the status says that the slot is ours.
             let slot = unsafe { self.memory.bytes(offset, self.slot_bytes) };
-            let time_ns = found(Found::in_slot(slot, offset));
+            let time_ns = found(found_in(slot, offset));
             self.held.push_back(time_ns);
-            self.covered_ns = self.covered_ns.max(time_ns);
+            self.progress.covered_ns = self.progress.covered_ns.max(time_ns);
         }
         // A CPU that is held up within a slot keeps the frames behind it waiting.
-        if !self.has_backlog && !self.is_written(self.held.len() + 1) {
-            self.covered_ns = now_ns;
+        if !self.progress.has_backlog && !self.is_written(self.held.len() + 1) {
+            self.progress.covered_ns = now_ns;
         }
-        self.covered_ns.min(now_ns)
+        self.progress.covered_ns.min(now_ns)
     }
 
-    /// Gives back the oldest slots, as far as their frames are from before `time_ns`.
-    pub fn release_before(&mut self, time_ns: u64) {
+    fn release_before(&mut self, time_ns: u64) {
         let held = self.held.len();
         while self.held.pop_front_if(|held_ns| *held_ns < time_ns).is_some() {
             self.status(0).store(libc::TP_STATUS_KERNEL, Ordering::Release);

@@ -7,7 +7,7 @@ use crosstap_packet::{Frame, FrameNotes, LiveFrame};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::filter::PLAIN_TCP_BYTES;
-use super::ring::Mapping;
+use super::mapping::Mapping;
 
 const PREFETCH_FRAMES: usize = 24;
 /// Ethernet, IPv6, and TCP with timestamps.
@@ -33,7 +33,7 @@ pub struct PollRound {
 /// Frames in time order. The interface keeps their slots from the kernel for as long as a round shares this value.
 pub(super) struct RingFrames {
     pub list: Vec<WaitingFrame>,
-    pub rings: Vec<Arc<Mapping>>,
+    pub rings: Arc<[Arc<Mapping>]>,
     pub link_type: u16,
 }
 
@@ -45,6 +45,7 @@ pub(super) struct WaitingFrame {
     pub wire_len: u32,
     pub len: u16,
     pub ring: u8,
+    pub is_merged: bool,
     pub notes: FrameNotes,
 }
 

@@ -8,27 +8,79 @@ use crosstap_timing::CaptureTime;
 use super::handlers::Handlers;
 use super::job::PollJob;
 use super::merge::RingQueue;
-use super::offload::is_merged;
-use super::ring::Ring;
 use super::round::WaitingFrame;
 use super::wall_clock_ns;
 
 /// A frame that is stamped this far ahead of the clock was stamped before the clock was set back.
 const FUTURE_NS: u64 = 1_000_000_000;
+/// A round takes at most so many of a ring's frames, so that the kernel gets the first of a backlog back early.
+const ROUND_FRAMES: usize = 32_768;
+/// A ring that has been read this far ahead of another gives few frames a round, since they would only wait.
+/// That happens once a full ring has spilled into it.
+const FAR_AHEAD_NS: u64 = 100_000_000;
+
+/// Frames that the kernel has written, nearly in time order: a packet socket's ring, or a CPU's lane behind XDP.
+pub(super) trait FrameRing: Send {
+    fn progress(&self) -> Progress;
+
+    /// Takes over up to `most_frames` of those that are new. `found` gets each, and returns the time that it gives it.
+    ///
+    /// Returns a time, at most `now_ns`, before which no further frame entered the ring.
+    fn collect(&mut self, now_ns: u64, most_frames: usize, found: impl FnMut(Found) -> u64) -> u64;
+
+    /// Gives back the oldest memory, as far as its frames are from before `time_ns`.
+    fn release_before(&mut self, time_ns: u64);
+}
+
+/// How far a ring has been read.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    /// Every frame that entered it before this time has been collected.
+    pub covered_ns: u64,
+    /// Whether [`FrameRing::collect`] has left frames.
+    pub has_backlog: bool,
+}
+
+/// A frame in a ring.
+pub(super) struct Found<'a> {
+    pub stamp_ns: u64,
+    /// Where `data` begins in the ring's memory.
+    pub offset: u32,
+    pub data: &'a [u8],
+    pub wire_len: u32,
+    /// Offload has merged several segments into it.
+    pub is_merged: bool,
+    /// The protocol for which the kernel looks for a handler. `None` if the frame does not go up the host's stack.
+    pub passed_as: Option<u16>,
+    /// The host has sent it.
+    pub is_sent: bool,
+    /// The host has sent it, or it is addressed to the host.
+    pub is_hosts: bool,
+    /// The frame had no timestamp, so this ring has read the clock.
+    pub has_own_stamp: bool,
+}
 
 /// The job of finding one ring's new frames.
 #[repr(align(64))]
-pub(super) struct RingScan<'a> {
-    pub(super) ring: &'a mut Ring,
-    pub(super) queue: &'a mut RingQueue,
-    pub(super) handlers: &'a Handlers,
-    pub(super) index: u8,
-    pub(super) link_type: u16,
-    pub(super) now_ns: u64,
+pub(super) struct RingScan<'a, R> {
+    ring: &'a mut R,
+    queue: &'a mut RingQueue,
+    terms: &'a ScanTerms<'a>,
+    /// Which of the interface's memories holds the ring.
+    memory: u8,
+    pub findings: ScanFindings,
+}
+
+/// What holds for all scans of a round.
+pub(super) struct ScanTerms<'a> {
+    pub handlers: &'a Handlers,
+    pub link_type: u16,
+    pub now_ns: u64,
     /// A frame that is stamped before this time, or in the future, is moved to it.
-    pub(super) stand_in_ns: u64,
-    pub(super) most_frames: usize,
-    pub(super) findings: ScanFindings,
+    pub stand_in_ns: u64,
+    pub has_stepped_back: bool,
+    /// How far the slowest ring with a backlog has been read.
+    pub slowest_ns: u64,
 }
 
 /// What a scan has learnt, besides the frames in its queue.
@@ -44,39 +96,59 @@ pub(super) struct ScanFindings {
     pub unhandled: Vec<(u16, u64)>,
 }
 
-impl PollJob for RingScan<'_> {
+impl<'a, R> RingScan<'a, R> {
+    pub fn new(
+        ring: &'a mut R,
+        queue: &'a mut RingQueue,
+        memory: u8,
+        terms: &'a ScanTerms,
+    ) -> RingScan<'a, R> {
+        RingScan { ring, queue, terms, memory, findings: ScanFindings::default() }
+    }
+}
+
+impl<R: FrameRing> PollJob for RingScan<'_, R> {
     fn run(&mut self) {
-        self.findings.covered_ns = self.ring.collect(self.now_ns, self.most_frames, |found| {
+        let &ScanTerms { handlers, link_type, now_ns, stand_in_ns, has_stepped_back, slowest_ns } =
+            self.terms;
+        let most_frames = match () {
+            _ if has_stepped_back => usize::MAX,
+            _ if self.ring.progress().covered_ns.saturating_sub(slowest_ns) > FAR_AHEAD_NS => {
+                ROUND_FRAMES / 128
+            }
+            _ => ROUND_FRAMES,
+        };
+        self.findings.covered_ns = self.ring.collect(now_ns, most_frames, |found| {
             let (stamp_ns, offset) = (found.stamp_ns, found.offset);
-            if let Some(protocol) = found.received_as
-                && !self.handlers.had_handler(protocol, stamp_ns)
+            if let Some(protocol) = found.passed_as
+                && !handlers.had_handler(protocol, stamp_ns)
             {
                 self.findings.unhandled.push((protocol, stamp_ns));
             }
-            let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
+            let (wire_len, data, is_merged) = (found.wire_len, found.data, found.is_merged);
             let frame = Frame { time: CaptureTime::ZERO, link_type, wire_len, data };
             let skip = || Parser::to_depth(0).parse(&frame).err();
             // The reader may have been held up since it read the clock.
-            let is_future = stamp_ns >= self.now_ns + FUTURE_NS && stamp_ns >= wall_clock_ns() + FUTURE_NS;
-            let restamped = stamp_ns < self.stand_in_ns || is_future;
-            let time_ns = if restamped { self.stand_in_ns } else { stamp_ns };
+            let is_future = stamp_ns >= now_ns + FUTURE_NS && stamp_ns >= wall_clock_ns() + FUTURE_NS;
+            let restamped = stamp_ns < stand_in_ns || is_future;
+            let time_ns = if restamped { stand_in_ns } else { stamp_ns };
             self.findings.moved_ns = self.findings.moved_ns.max(time_ns.abs_diff(stamp_ns));
             // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive. Its tunnels name its peers.
-            if found.received_as.is_some()
+            if !found.is_sent
                 || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp))
                 || is_in_named_tunnel(&frame)
             {
-                let (len, ring) = (data.len() as u16, self.index);
+                let (len, ring) = (data.len() as u16, self.memory);
                 let notes = FrameNotes {
                     restamped,
                     is_hosts: found.is_hosts,
-                    is_sent: found.received_as.is_none(),
+                    is_sent: found.is_sent,
                     has_own_stamp: found.has_own_stamp,
                     stamp_bound_us: None,
                     segment_len: None,
                 };
-                self.findings.merged += usize::from(is_merged(data.len(), wire_len));
-                self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, notes });
+                self.findings.merged += usize::from(is_merged);
+                self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, is_merged, notes });
             }
             time_ns
         });

@@ -137,9 +137,22 @@ impl Socket {
         // From `linux/ethtool.h`.
         const ETHTOOL_GFLAGS: u32 = 0x25;
         const ETH_FLAG_LRO: u32 = 1 << 15;
-        let mut value = [ETHTOOL_GFLAGS, 0];
-        // SAFETY: an all-zero request is valid. The kernel writes only to it and to `value`, which is the
-        // `struct ethtool_value` that this command takes.
+        self.ask_driver::<2>(index, ETHTOOL_GFLAGS).is_some_and(|[_, flags]| flags & ETH_FLAG_LRO != 0)
+    }
+
+    /// The name of the interface's driver.
+    pub fn driver(&self, index: c_int) -> Option<String> {
+        const ETHTOOL_GDRVINFO: u32 = 3;
+        let words = self.ask_driver::<49>(index, ETHTOOL_GDRVINFO)?;
+        let name = words[1..9].iter().flat_map(|word| word.to_ne_bytes()).take_while(|&byte| byte != 0);
+        Some(name.map(char::from).collect())
+    }
+
+    /// Runs one of ethtool's commands, whose structure has `N` words and begins with the command.
+    fn ask_driver<const N: usize>(&self, index: c_int, command: u32) -> Option<[u32; N]> {
+        let mut value = [0; N];
+        value[0] = command;
+        // SAFETY: an all-zero request is valid. The kernel writes only to it and to `value`.
         let is_answered = unsafe {
             let mut request: libc::ifreq = std::mem::zeroed();
             request.ifr_ifru.ifru_ifindex = index;
@@ -148,7 +161,7 @@ impl Socket {
                 libc::ioctl(self.fd(), libc::SIOCETHTOOL as _, &raw mut request) == 0
             }
         };
-        is_answered && value[1] & ETH_FLAG_LRO != 0
+        is_answered.then_some(value)
     }
 
     /// How many frames the kernel has dropped since the last call.
@@ -159,6 +172,12 @@ impl Socket {
     /// Whether the interface has been disabled since the last call, however briefly.
     pub fn take_outage(&self) -> io::Result<bool> {
         self.get(libc::SOL_SOCKET, libc::SO_ERROR).map(|[error]| error != 0)
+    }
+}
+
+impl From<Socket> for OwnedFd {
+    fn from(socket: Socket) -> OwnedFd {
+        socket.fd
     }
 }
 

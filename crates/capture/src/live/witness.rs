@@ -12,6 +12,7 @@ use libc::c_int;
 
 use super::filter;
 use super::ring::Ring;
+use super::scan::FrameRing;
 use super::socket::Socket;
 
 /// For each protocol. A frame that finds no room has no bound.

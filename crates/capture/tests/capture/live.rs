@@ -10,16 +10,28 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_capture::{CaptureError, CaptureFault, Interface, InterfaceOptions};
+use crosstap_capture::{CaptureError, CaptureFault, CapturePath, Interface, InterfaceOptions};
 use crosstap_packet::{Flags, FrameNotes, Marks, Packet, Parser};
 use crosstap_testkit::{add_guest, enter_namespace, ip};
 use crosstap_timing::{CaptureTime, Micros};
 
-const SMALL: InterfaceOptions = InterfaceOptions { rings: 4, buffer_bytes: 64 << 20 };
+pub const SMALL: InterfaceOptions =
+    InterfaceOptions { path: CapturePath::Rings, rings: 4, buffer_bytes: 64 << 20 };
+pub const XDP: InterfaceOptions = InterfaceOptions { path: CapturePath::Xdp, ..SMALL };
 const PAYLOAD_BYTES: usize = 300_000;
 
+/// Runs a test for each path, in a namespace of its own.
+fn on_both_paths(test: impl Fn(InterfaceOptions)) {
+    for options in [SMALL, XDP] {
+        if enter_namespace() {
+            println!("through {:?}", options.path);
+            test(options);
+        }
+    }
+}
+
 /// Links `near` (10.9.0.1, fd09::1) to `far` (10.9.0.2, fd09::2) in a second namespace, and listens there.
-fn far_listener(far_setup: &str) -> TcpListener {
+pub fn far_listener(far_setup: &str) -> TcpListener {
     // SAFETY: the call takes no pointers.
     let near_thread = unsafe { libc::gettid() };
     let listen = || {
@@ -35,7 +47,7 @@ fn far_listener(far_setup: &str) -> TcpListener {
 }
 
 /// Sends `PAYLOAD_BYTES` on each of several connections at once, so from several CPUs.
-fn transfer(listener: &TcpListener, hosts: &[&str]) {
+pub fn transfer(listener: &TcpListener, hosts: &[&str]) {
     let port = listener.local_addr().unwrap().port();
     thread::scope(|scope| {
         for &host in hosts {
@@ -49,23 +61,23 @@ fn transfer(listener: &TcpListener, hosts: &[&str]) {
     });
 }
 
-fn now() -> CaptureTime {
+pub fn now() -> CaptureTime {
     CaptureTime::ZERO + Micros::from_duration(SystemTime::UNIX_EPOCH.elapsed().unwrap())
 }
 
 #[derive(Default)]
-struct Seen {
-    packets: Vec<Packet>,
-    frames: u64,
-    merged: u64,
-    longest_frame: usize,
-    dropped: u64,
-    gap_until: CaptureTime,
-    is_up: bool,
+pub struct Seen {
+    pub packets: Vec<Packet>,
+    pub frames: u64,
+    pub merged: u64,
+    pub longest_frame: usize,
+    pub dropped: u64,
+    pub gap_until: CaptureTime,
+    pub is_up: bool,
 }
 
 /// Polls until the watermark has passed the present, and checks the order of everything.
-fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
+pub fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
     let (until, start) = (now(), Instant::now());
     let (mut seen, mut parser, mut time) = (Seen::default(), Parser::default(), CaptureTime::ZERO);
     while time <= until {
@@ -92,7 +104,7 @@ fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
 }
 
 /// Every byte of every connection was seen. The kernel may have sent some twice.
-fn assert_whole_connections(seen: &Seen, connections: usize) {
+pub fn assert_whole_connections(seen: &Seen, connections: usize) {
     let opens =
         |packet: &&Packet| packet.segment.flags.any(Flags::SYN) && !packet.segment.flags.any(Flags::ACK);
     let mut syns: Vec<&Packet> = seen.packets.iter().filter(opens).collect();
@@ -114,64 +126,61 @@ fn assert_whole_connections(seen: &Seen, connections: usize) {
 
 #[test]
 fn sees_every_byte_of_kernel_tcp_in_short_frames() {
-    if !enter_namespace() {
-        return;
-    }
-    let listener = far_listener("link set far up");
-    let mut interface = Interface::open("near", SMALL).unwrap();
-    let link = Command::new("ip").args(["-details", "link", "show", "near"]).output().unwrap();
-    assert!(String::from_utf8_lossy(&link.stdout).contains("promiscuity 1"));
-    transfer(&listener, &["10.9.0.2", "fd09::2"].repeat(4));
-    let seen = catch_up(&mut interface).unwrap();
-    assert_whole_connections(&seen, 8);
-    assert!(seen.longest_frame < 200);
+    on_both_paths(|options| {
+        let listener = far_listener("link set far up");
+        let mut interface = Interface::open("near", options).unwrap();
+        let link = Command::new("ip").args(["-details", "link", "show", "near"]).output().unwrap();
+        assert!(String::from_utf8_lossy(&link.stdout).contains("promiscuity 1"));
+        transfer(&listener, &["10.9.0.2", "fd09::2"].repeat(4));
+        let seen = catch_up(&mut interface).unwrap();
+        assert_whole_connections(&seen, 8);
+        assert!(seen.longest_frame < 200);
+    });
 }
 
 /// A takeover needs that to leave no gap. The frames are UDP, since the kernel does not stamp this host's own TCP when
 /// it arrives over a veth.
 #[test]
 fn two_captures_of_an_interface_give_every_frame_the_same_time() {
-    const FRAMES: usize = 5000;
-    if !enter_namespace() {
-        return;
-    }
-    ip("link add name sender type veth peer name mirror; addr add 10.9.0.1/24 brd + dev sender");
-    ip("link set sender up; link set mirror up");
-    let interfaces = [(); 2].map(|()| Interface::open("mirror", SMALL).unwrap());
-    let sender = UdpSocket::bind("10.9.0.1:0").unwrap();
-    sender.set_broadcast(true).unwrap();
-    (0..FRAMES).for_each(|_| _ = sender.send_to(&[0; 1000], "10.9.0.255:9").unwrap());
-    let [first, second] = interfaces.map(|mut interface| {
-        let (mut times, began) = (Vec::new(), Instant::now());
-        while times.len() < FRAMES && began.elapsed() < Duration::from_secs(60) {
-            let round = interface.poll().unwrap();
-            times.extend(
-                round.frames().filter(|(frame, ..)| frame.wire_len > 1000).map(|(frame, ..)| frame.time),
-            );
-        }
-        times
+    on_both_paths(|options| {
+        const FRAMES: usize = 5000;
+        ip("link add name sender type veth peer name mirror; addr add 10.9.0.1/24 brd + dev sender");
+        ip("link set sender up; link set mirror up");
+        let interfaces = [(); 2].map(|()| Interface::open("mirror", options).unwrap());
+        let sender = UdpSocket::bind("10.9.0.1:0").unwrap();
+        sender.set_broadcast(true).unwrap();
+        (0..FRAMES).for_each(|_| _ = sender.send_to(&[0; 1000], "10.9.0.255:9").unwrap());
+        let [first, second] = interfaces.map(|mut interface| {
+            let (mut times, began) = (Vec::new(), Instant::now());
+            while times.len() < FRAMES && began.elapsed() < Duration::from_secs(60) {
+                let round = interface.poll().unwrap();
+                times.extend(
+                    round.frames().filter(|(frame, ..)| frame.wire_len > 1000).map(|(frame, ..)| frame.time),
+                );
+            }
+            times
+        });
+        assert_eq!(first.iter().zip(&second).filter(|(first, second)| first == second).count(), FRAMES);
     });
-    assert_eq!(first.iter().zip(&second).filter(|(first, second)| first == second).count(), FRAMES);
 }
 
 #[test]
 fn reaches_tcp_inside_the_kernels_vxlan() {
-    if !enter_namespace() {
-        return;
-    }
-    let tunnel = |me: u8, peer: u8| {
-        let add = format!("link add name vx type vxlan id 5 dstport 4789 remote 10.9.0.{peer}");
-        format!("{add}; addr add 10.8.0.{me}/24 dev vx; link set vx up")
-    };
-    let probe = "link add name probe type vxlan id 1 dstport 4789".split(' ');
-    if !Command::new("ip").args(probe).status().unwrap().success() {
-        return crosstap_testkit::skip("this kernel has no VXLAN");
-    }
-    let listener = far_listener(&format!("link set far up; {}", tunnel(2, 1)));
-    ip(&tunnel(1, 2));
-    let mut interface = Interface::open("near", SMALL).unwrap();
-    transfer(&listener, &["10.8.0.2"; 2]);
-    assert_whole_connections(&catch_up(&mut interface).unwrap(), 2);
+    on_both_paths(|options| {
+        let tunnel = |me: u8, peer: u8| {
+            let add = format!("link add name vx type vxlan id 5 dstport 4789 remote 10.9.0.{peer}");
+            format!("{add}; addr add 10.8.0.{me}/24 dev vx; link set vx up")
+        };
+        let probe = "link add name probe type vxlan id 1 dstport 4789".split(' ');
+        if !Command::new("ip").args(probe).status().unwrap().success() {
+            return crosstap_testkit::skip("this kernel has no VXLAN");
+        }
+        let listener = far_listener(&format!("link set far up; {}", tunnel(2, 1)));
+        ip(&tunnel(1, 2));
+        let mut interface = Interface::open("near", options).unwrap();
+        transfer(&listener, &["10.8.0.2"; 2]);
+        assert_whole_connections(&catch_up(&mut interface).unwrap(), 2);
+    });
 }
 
 /// Sends datagrams to a socket of the test's own on the loopback interface.
@@ -188,7 +197,8 @@ fn counts_loopback_frames_once_and_reuses_its_blocks() {
     if !enter_namespace() {
         return;
     }
-    let mut interface = Interface::open("lo", InterfaceOptions { rings: 2, buffer_bytes: 8 << 20 }).unwrap();
+    let mut interface =
+        Interface::open("lo", InterfaceOptions { rings: 2, buffer_bytes: 8 << 20, ..SMALL }).unwrap();
     for _ in 0..20 {
         send_on_loopback(1000);
         let seen = catch_up(&mut interface).unwrap();
@@ -202,7 +212,8 @@ fn overflow_is_counted_and_declared_as_a_gap() {
     if !enter_namespace() {
         return;
     }
-    let mut interface = Interface::open("lo", InterfaceOptions { rings: 2, buffer_bytes: 2 << 20 }).unwrap();
+    let mut interface =
+        Interface::open("lo", InterfaceOptions { rings: 2, buffer_bytes: 2 << 20, ..SMALL }).unwrap();
     send_on_loopback(20_000);
     let sent = now();
     let seen = catch_up(&mut interface).unwrap();
@@ -216,7 +227,7 @@ fn overflow_is_counted_and_declared_as_a_gap() {
 }
 
 /// One CPU then receives all that the thread sends.
-fn stay_on_this_cpu() {
+pub fn stay_on_this_cpu() {
     // SAFETY: an all-zero set is valid, and it outlives the call, which affects this thread only.
     unsafe {
         let mut cpus = std::mem::zeroed();
@@ -230,7 +241,7 @@ fn one_cpu_can_fill_every_ring_again_after_an_overflow() {
     if !enter_namespace() {
         return;
     }
-    let mut interface = Interface::open("lo", InterfaceOptions { rings: 4, buffer_bytes: 16 << 20 }).unwrap();
+    let mut interface = Interface::open("lo", InterfaceOptions { buffer_bytes: 16 << 20, ..SMALL }).unwrap();
     stay_on_this_cpu();
     let [first, second] = [(); 2].map(|()| {
         send_on_loopback(200_000);
@@ -266,26 +277,25 @@ fn an_outage_is_a_gap_and_capture_resumes() {
 
 #[test]
 fn a_removed_interface_gives_its_last_frames_and_then_an_error() {
-    if !enter_namespace() {
-        return;
-    }
-    let listener = far_listener("link set far up");
-    let mut interface = Interface::open("near", SMALL).unwrap();
-    transfer(&listener, &["10.9.0.2"]);
-    ip("link delete near");
-    let (mut parser, mut seen) = (Parser::default(), Seen::default());
-    let error = loop {
-        match interface.poll() {
-            Ok(round) => seen.packets.extend(round.frames().flat_map(|(frame, ..)| parser.parse(&frame))),
-            Err(error) => break error,
-        }
-    };
-    assert_eq!(error.to_string(), "near: the interface was removed");
-    assert_whole_connections(&seen, 1);
+    on_both_paths(|options| {
+        let listener = far_listener("link set far up");
+        let mut interface = Interface::open("near", options).unwrap();
+        transfer(&listener, &["10.9.0.2"]);
+        ip("link delete near");
+        let (mut parser, mut seen) = (Parser::default(), Seen::default());
+        let error = loop {
+            match interface.poll() {
+                Ok(round) => seen.packets.extend(round.frames().flat_map(|(frame, ..)| parser.parse(&frame))),
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(error.to_string(), "near: the interface was removed");
+        assert_whole_connections(&seen, 1);
+    });
 }
 
 /// Links `a` to `b`, on which the kernel sends nothing of its own. Frames written to the file leave `a`.
-fn raw_pair() -> File {
+pub fn raw_pair() -> File {
     ip("link add name a mtu 9000 type veth peer name b");
     ip(
         "link set dev a addrgenmode none; link set dev b addrgenmode none; link set dev a up; link set dev b up",
@@ -304,24 +314,23 @@ fn raw_pair() -> File {
     }
 }
 
-fn frame(ether_types: &[u8], len: usize) -> Vec<u8> {
+pub fn frame(ether_types: &[u8], len: usize) -> Vec<u8> {
     [&[2; 12], ether_types, &vec![0; len]].concat()
 }
 
 #[test]
 fn frames_that_the_interface_drops_are_a_gap() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut wire = raw_pair();
-    let mut interface = Interface::open("b", SMALL).unwrap();
-    catch_up(&mut interface).unwrap();
-    let too_long = frame(&[0x88, 0x47], 1508);
-    (0..5).for_each(|_| _ = wire.write(&too_long));
-    let sent = now();
-    let seen = catch_up(&mut interface).unwrap();
-    assert_eq!((seen.frames, seen.dropped), (0, 5));
-    assert!(seen.gap_until >= sent);
+    on_both_paths(|options| {
+        let mut wire = raw_pair();
+        let mut interface = Interface::open("b", options).unwrap();
+        catch_up(&mut interface).unwrap();
+        let too_long = frame(&[0x88, 0x47], 1508);
+        (0..5).for_each(|_| _ = wire.write(&too_long));
+        let sent = now();
+        let seen = catch_up(&mut interface).unwrap();
+        assert_eq!((seen.frames, seen.dropped), (0, 5));
+        assert!(seen.gap_until >= sent);
+    });
 }
 
 /// Each is some of `ip`'s commands, which stack `upper` on `b`.
@@ -386,53 +395,55 @@ fn frames_that_are_dropped_below_an_interface_in_another_namespace_are_a_gap() {
 
 #[test]
 fn frames_that_only_the_hosts_own_stack_drops_are_no_gap() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut wire = raw_pair();
-    let mut interface = Interface::open("b", SMALL).unwrap();
-    catch_up(&mut interface).unwrap();
-    let kinds = [&[0x88, 0xb5][..], &[0x81, 0, 0, 5, 0x88, 0xb5], &[0x88, 0xa8, 0, 5, 0x81, 0, 0, 6, 8, 0]];
-    kinds.repeat(100).iter().for_each(|kind| wire.write_all(&frame(kind, 100)).unwrap());
-    let seen = catch_up(&mut interface).unwrap();
-    assert_eq!((seen.frames, seen.dropped, seen.gap_until), (300, 0, CaptureTime::ZERO));
+    on_both_paths(|options| {
+        let mut wire = raw_pair();
+        let mut interface = Interface::open("b", options).unwrap();
+        catch_up(&mut interface).unwrap();
+        let kinds =
+            [&[0x88, 0xb5][..], &[0x81, 0, 0, 5, 0x88, 0xb5], &[0x88, 0xa8, 0, 5, 0x81, 0, 0, 6, 8, 0]];
+        kinds.repeat(100).iter().for_each(|kind| wire.write_all(&frame(kind, 100)).unwrap());
+        let seen = catch_up(&mut interface).unwrap();
+        assert_eq!((seen.frames, seen.dropped, seen.gap_until), (300, 0, CaptureTime::ZERO));
+    });
 }
 
 /// They would pass for signs of life from a dark mirror.
 #[test]
 fn frames_without_tcp_that_the_host_itself_sends_are_left_out() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut wire = raw_pair();
-    let mut ends = ["a", "b"].map(|name| Interface::open(name, SMALL).unwrap());
-    let solicitation = [&[0x60, 0, 0, 0, 0, 8, 58, 255][..], &[0; 32], &[133, 0, 0, 0, 0, 0, 0, 0]].concat();
-    wire.write_all(&frame(&[0x88, 0xcc], 100)).unwrap();
-    wire.write_all(&[frame(&[0x86, 0xdd], 0), solicitation].concat()).unwrap();
-    assert_eq!(ends.each_mut().map(|end| catch_up(end).unwrap().frames), [0, 2]);
+    on_both_paths(|options| {
+        let mut wire = raw_pair();
+        let mut ends = ["a", "b"].map(|name| Interface::open(name, options).unwrap());
+        let solicitation =
+            [&[0x60, 0, 0, 0, 0, 8, 58, 255][..], &[0; 32], &[133, 0, 0, 0, 0, 0, 0, 0]].concat();
+        wire.write_all(&frame(&[0x88, 0xcc], 100)).unwrap();
+        wire.write_all(&[frame(&[0x86, 0xdd], 0), solicitation].concat()).unwrap();
+        assert_eq!(ends.each_mut().map(|end| catch_up(end).unwrap().frames), [0, 2]);
+    });
 }
 
 #[test]
 fn an_ingress_hook_makes_no_gap_and_hides_none() {
-    if !enter_namespace() || crosstap_testkit::find_program("tc").is_none() {
-        return;
-    }
-    let mut wire = raw_pair();
-    for command in ["qdisc add dev b clsact", "filter add dev b ingress protocol arp u32 match u32 0 0"] {
-        if !Command::new("tc").args(command.split(' ')).status().unwrap().success() {
-            return crosstap_testkit::skip("this kernel has no tc filters");
+    on_both_paths(|options| {
+        if crosstap_testkit::find_program("tc").is_none() {
+            return;
         }
-    }
-    let mut interface = Interface::open("b", SMALL).unwrap();
-    let (lldp, mpls, llc) = (frame(&[0x88, 0xcc], 100), frame(&[0x88, 0x47], 100), frame(&[0, 100], 100));
-    let mut send_with = |too_long: usize| {
-        [&lldp, &mpls, &llc].repeat(100).iter().for_each(|frame| wire.write_all(frame).unwrap());
-        (0..too_long).for_each(|_| _ = wire.write(&frame(&[0x88, 0x47], 1508)));
-        let seen = catch_up(&mut interface).unwrap();
-        catch_up(&mut interface).unwrap();
-        (seen.frames, seen.dropped, seen.gap_until > CaptureTime::ZERO)
-    };
-    assert_eq!([0, 0, 5].map(&mut send_with), [(300, 0, false), (300, 0, false), (300, 5, true)]);
+        let mut wire = raw_pair();
+        for command in ["qdisc add dev b clsact", "filter add dev b ingress protocol arp u32 match u32 0 0"] {
+            if !Command::new("tc").args(command.split(' ')).status().unwrap().success() {
+                return crosstap_testkit::skip("this kernel has no tc filters");
+            }
+        }
+        let mut interface = Interface::open("b", options).unwrap();
+        let (lldp, mpls, llc) = (frame(&[0x88, 0xcc], 100), frame(&[0x88, 0x47], 100), frame(&[0, 100], 100));
+        let mut send_with = |too_long: usize| {
+            [&lldp, &mpls, &llc].repeat(100).iter().for_each(|frame| wire.write_all(frame).unwrap());
+            (0..too_long).for_each(|_| _ = wire.write(&frame(&[0x88, 0x47], 1508)));
+            let seen = catch_up(&mut interface).unwrap();
+            catch_up(&mut interface).unwrap();
+            (seen.frames, seen.dropped, seen.gap_until > CaptureTime::ZERO)
+        };
+        assert_eq!([0, 0, 5].map(&mut send_with), [(300, 0, false), (300, 0, false), (300, 5, true)]);
+    });
 }
 
 #[test]
@@ -448,16 +459,15 @@ fn software_interfaces_report_their_losses_at_once() {
 
 #[test]
 fn a_loss_of_carrier_between_two_rounds_is_a_gap() {
-    if !enter_namespace() {
-        return;
-    }
-    raw_pair();
-    let mut interface = Interface::open("b", SMALL).unwrap();
-    catch_up(&mut interface).unwrap();
-    ip("link set dev a down; link set dev a up");
-    let flapped = now();
-    let seen = catch_up(&mut interface).unwrap();
-    assert!(seen.is_up && seen.gap_until >= flapped);
+    on_both_paths(|options| {
+        raw_pair();
+        let mut interface = Interface::open("b", options).unwrap();
+        catch_up(&mut interface).unwrap();
+        ip("link set dev a down; link set dev a up");
+        let flapped = now();
+        let seen = catch_up(&mut interface).unwrap();
+        assert!(seen.is_up && seen.gap_until >= flapped);
+    });
 }
 
 #[test]
@@ -490,7 +500,8 @@ fn a_frame_whose_fragmentation_is_left_to_the_host_is_captured_like_any_other() 
         return;
     }
     let Some(mut guest) = add_guest("vm") else { return };
-    let mut interface = Interface::open("vm", InterfaceOptions { rings: 1, buffer_bytes: 1 << 20 }).unwrap();
+    let mut interface =
+        Interface::open("vm", InterfaceOptions { rings: 1, buffer_bytes: 1 << 20, ..SMALL }).unwrap();
     let datagram = [&[0, 9, 0, 9, 15, 168, 0, 0][..], &[0; 4000]].concat();
     for _ in 0..20 {
         for offload in [[0x0301, 42, 1472, 34, 6], [0; 5]].repeat(100) {
@@ -570,16 +581,16 @@ fn frames_keep_their_times_if_the_reader_is_held_up_within_a_poll() {
 
 #[test]
 fn an_interface_that_returns_under_its_index_between_two_rounds_was_removed() {
-    if !enter_namespace() {
-        return;
-    }
-    let add = || ip("link add name a index 77 type veth peer name b; link set dev a up; link set dev b up");
-    add();
-    let mut interface = Interface::open("a", SMALL).unwrap();
-    ip("link delete dev a");
-    add();
-    let error = (0..3).find_map(|_| catch_up(&mut interface).err());
-    assert_eq!(error.expect("it is deaf, and goes on").to_string(), "a: the interface was removed");
+    on_both_paths(|options| {
+        let add =
+            || ip("link add name a index 77 type veth peer name b; link set dev a up; link set dev b up");
+        add();
+        let mut interface = Interface::open("a", options).unwrap();
+        ip("link delete dev a");
+        add();
+        let error = (0..3).find_map(|_| catch_up(&mut interface).err());
+        assert_eq!(error.expect("it is deaf, and goes on").to_string(), "a: the interface was removed");
+    });
 }
 
 #[test]
@@ -645,7 +656,8 @@ fn frames_that_spill_from_a_full_ring_into_the_next_are_all_kept() {
     if !enter_namespace() {
         return;
     }
-    let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
+    let mut interface =
+        Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20, ..SMALL }).unwrap();
     stay_on_this_cpu();
     for _ in 0..20 {
         (0..2000).for_each(|_| send_on_loopback(1));
@@ -659,28 +671,27 @@ fn frames_that_spill_from_a_full_ring_into_the_next_are_all_kept() {
 
 #[test]
 fn two_captures_differ_only_in_the_times_of_frames_that_say_so() {
-    if !enter_namespace() {
-        return;
-    }
-    let listener = far_listener("link set far up");
-    let interfaces = [(); 2].map(|()| Interface::open("near", SMALL).unwrap());
-    transfer(&listener, &["10.9.0.2"]);
-    let until = now();
-    let [first, second] = interfaces.map(|mut interface| {
-        let (mut times, mut watermark) = (Vec::new(), CaptureTime::ZERO);
-        while watermark <= until {
-            let round = interface.poll().unwrap();
-            for (frame, notes) in round.frames() {
-                if frame.time < until && !notes.has_own_stamp && Parser::default().parse(&frame).is_ok() {
-                    times.push(frame.time);
+    on_both_paths(|options| {
+        let listener = far_listener("link set far up");
+        let interfaces = [(); 2].map(|()| Interface::open("near", options).unwrap());
+        transfer(&listener, &["10.9.0.2"]);
+        let until = now();
+        let [first, second] = interfaces.map(|mut interface| {
+            let (mut times, mut watermark) = (Vec::new(), CaptureTime::ZERO);
+            while watermark <= until {
+                let round = interface.poll().unwrap();
+                for (frame, notes) in round.frames() {
+                    if frame.time < until && !notes.has_own_stamp && Parser::default().parse(&frame).is_ok() {
+                        times.push(frame.time);
+                    }
                 }
+                watermark = round.watermark;
             }
-            watermark = round.watermark;
-        }
-        times
+            times
+        });
+        assert!(!first.is_empty());
+        assert_eq!(first, second);
     });
-    assert!(!first.is_empty());
-    assert_eq!(first, second);
 }
 
 /// A successor relies on that to tell which frames may have crossed a batch's end.
@@ -756,7 +767,7 @@ fn a_flows_frames_keep_their_order_if_their_timestamps_are_equal_also_while_it_s
         }
     }
     let mut interface =
-        Interface::open("mirror", InterfaceOptions { rings: 4, buffer_bytes: 4 << 20 }).unwrap();
+        Interface::open("mirror", InterfaceOptions { buffer_bytes: 4 << 20, ..SMALL }).unwrap();
     stay_on_this_cpu();
     // Each flow fills three rings to three quarters, so it spills into an earlier ring unless it begins in the first two.
     for port in 1..=16 {
@@ -785,7 +796,8 @@ fn small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled() {
     if !enter_namespace() {
         return;
     }
-    let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
+    let mut interface =
+        Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20, ..SMALL }).unwrap();
     for _ in 0..40 {
         send_on_loopback(1500);
         (0..5000).for_each(|_| send_on_loopback(1));

@@ -5,3 +5,5 @@ mod formats;
 mod live;
 mod public;
 mod time;
+#[cfg(target_os = "linux")]
+mod xdp;

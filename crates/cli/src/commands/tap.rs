@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Faults, Fleet, PlaybackPace, Recording, Source, wall_time};
-use crosstap_capture::{ArrivalStamps, InterfaceOptions};
+use crosstap_capture::{ArrivalStamps, CapturePath, InterfaceOptions};
 use crosstap_config::{Config, Identity, NodeEntry};
 use crosstap_timing::{Micros, SignedMicros};
 use crosstap_traffic::{Profile, Traffic};
@@ -60,6 +60,9 @@ pub struct Args {
     /// Deliver generated traffic this much late
     #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration, conflicts_with_all = ["read", "interface"])]
     lag: Option<Duration>,
+    /// How the kernel hands over the interface's frames [default: auto]
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["read", "generate"])]
+    capture: Option<Capture>,
     /// Kernel memory for the interface's capture rings [default: 1GiB]
     #[arg(long, value_name = "SIZE", conflicts_with_all = ["read", "generate"])]
     ring_size: Option<ByteSize>,
@@ -74,6 +77,16 @@ pub struct Args {
     complete: Complete,
     #[command(flatten)]
     agent: AgentArgs,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Capture {
+    /// XDP on a dedicated mirror port whose driver is known to suit, and else the packet rings
+    Auto,
+    /// XDP, on any port that takes it
+    Xdp,
+    /// The packet rings, which cost the kernel ten times as much
+    Rings,
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
@@ -151,7 +164,12 @@ impl Args {
             let default = InterfaceOptions::default();
             let buffer_bytes = self.ring_size.map_or(default.buffer_bytes, |size| size.0 as usize);
             let name = self.interface.as_deref().context("no source is given")?;
-            return Source::interface(name, InterfaceOptions { buffer_bytes, ..default });
+            let path = match self.capture {
+                None | Some(Capture::Auto) => CapturePath::Auto,
+                Some(Capture::Xdp) => CapturePath::Xdp,
+                Some(Capture::Rings) => CapturePath::Rings,
+            };
+            return Source::interface(name, InterfaceOptions { path, buffer_bytes, ..default });
         }
         let clock_offset = self.clock_offset.unwrap_or_default();
         match &self.read[..] {

@@ -1,0 +1,248 @@
+//! An assembler for eBPF (RFC 9669).
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use libc::{
+    BPF_ABS, BPF_ADD, BPF_H, BPF_IMM, BPF_JA, BPF_JGT, BPF_JMP, BPF_K, BPF_LD, BPF_LDX, BPF_MEM, BPF_ST,
+    BPF_STX, BPF_X, c_int,
+};
+
+use self::Operand::{In, Number};
+use super::{Map, create};
+
+const BPF_ALU64: u32 = 0x07;
+const BPF_MOV: u32 = 0xb0;
+pub const BPF_DW: u32 = 0x18;
+pub const BPF_JNE: u32 = 0x50;
+pub const BPF_JLT: u32 = 0xa0;
+pub const BPF_JLE: u32 = 0xb0;
+
+/// The kernel's functions, by their places in `enum bpf_func_id`. None is reserved for programs under the GPL.
+pub mod helper {
+    pub const MAP_LOOKUP_ELEM: i32 = 1;
+    pub const GET_SMP_PROCESSOR_ID: i32 = 8;
+    pub const TAIL_CALL: i32 = 12;
+    pub const SKB_LOAD_BYTES: i32 = 26;
+    pub const SK_LOOKUP_UDP: i32 = 85;
+    pub const SK_RELEASE: i32 = 86;
+    pub const MAP_POP_ELEM: i32 = 88;
+    pub const RINGBUF_OUTPUT: i32 = 130;
+    pub const XDP_GET_BUFF_LEN: i32 = 188;
+    pub const XDP_LOAD_BYTES: i32 = 189;
+    pub const KTIME_GET_TAI_NS: i32 = 208;
+}
+
+#[derive(Clone, Copy)]
+pub struct Register(pub u8);
+
+/// What a helper returns, and what the program does.
+pub const RESULT: Register = Register(0);
+/// A call spoils them.
+pub const ARGUMENTS: [Register; 5] = [Register(1), Register(2), Register(3), Register(4), Register(5)];
+/// The frame's `struct __sk_buff` or `struct xdp_md`. The kernel wants it here for [`Program::load_from_frame`].
+pub const FRAME: Register = Register(6);
+pub const STACK: Register = Register(10);
+
+/// An instruction's second operand.
+#[derive(Clone, Copy)]
+pub enum Operand {
+    Number(i32),
+    In(Register),
+}
+
+impl Operand {
+    fn source(self) -> u32 {
+        if matches!(self, In(_)) { BPF_X } else { BPF_K }
+    }
+}
+
+/// A register, one of the `BPF_J` tests, and what to compare with.
+type Test = (Register, u32, Operand);
+
+/// A place that is jumped to before it is [reached](Program::place).
+#[derive(Clone, Copy, PartialEq)]
+pub struct Label(usize);
+
+/// A `struct bpf_insn`.
+#[repr(C)]
+struct Instruction {
+    code: u8,
+    registers: u8,
+    offset: i16,
+    number: i32,
+}
+
+#[derive(Default)]
+pub struct Program {
+    instructions: Vec<Instruction>,
+    labels: usize,
+    /// The jumps whose labels have no place yet.
+    open_jumps: Vec<(usize, Label)>,
+}
+
+impl Program {
+    fn add(&mut self, code: u32, to: Register, operand: Operand, offset: i16) -> &mut Program {
+        match operand {
+            Number(number) => self.add_whole(code, to, RESULT, offset, number),
+            In(from) => self.add_whole(code, to, from, offset, 0),
+        }
+    }
+
+    fn add_whole(
+        &mut self,
+        code: u32,
+        to: Register,
+        from: Register,
+        offset: i16,
+        number: i32,
+    ) -> &mut Program {
+        let registers = if cfg!(target_endian = "little") { from.0 << 4 | to.0 } else { to.0 << 4 | from.0 };
+        self.instructions.push(Instruction { code: code as u8, registers, offset, number });
+        self
+    }
+
+    /// The instruction of twice the length. `kind` says how the kernel is to read the halves.
+    fn add_wide(&mut self, to: Register, kind: u8, low: i32, high: i32) -> &mut Program {
+        self.add_whole(BPF_LD | BPF_DW | BPF_IMM, to, Register(kind), 0, low).add(0, RESULT, Number(high), 0)
+    }
+
+    /// Does one of the `BPF_` operations on all 64 bits.
+    pub fn compute(&mut self, operation: u32, to: Register, operand: Operand) -> &mut Program {
+        self.add(BPF_ALU64 | operation | operand.source(), to, operand, 0)
+    }
+
+    pub fn set(&mut self, to: Register, operand: Operand) -> &mut Program {
+        self.compute(BPF_MOV, to, operand)
+    }
+
+    pub fn set_sum(&mut self, to: Register, from: Register, number: i32) -> &mut Program {
+        self.set(to, In(from)).compute(BPF_ADD, to, Number(number))
+    }
+
+    pub fn set_wide(&mut self, to: Register, number: u64) -> &mut Program {
+        self.add_wide(to, 0, number as i32, (number >> 32) as i32)
+    }
+
+    pub fn set_map(&mut self, to: Register, map: &Map) -> &mut Program {
+        const PSEUDO_MAP_FD: u8 = 1;
+        self.add_wide(to, PSEUDO_MAP_FD, map.0.as_raw_fd(), 0)
+    }
+
+    /// Points into the value of an array that has only one.
+    pub fn set_address(&mut self, to: Register, map: &Map, offset: usize) -> &mut Program {
+        const PSEUDO_MAP_VALUE: u8 = 2;
+        self.add_wide(to, PSEUDO_MAP_VALUE, map.0.as_raw_fd(), offset as i32)
+    }
+
+    pub fn load(&mut self, width: u32, to: Register, (base, offset): (Register, i16)) -> &mut Program {
+        self.add(BPF_LDX | width | BPF_MEM, to, In(base), offset)
+    }
+
+    /// Reads two bytes in the network's order.
+    pub fn load_be16(&mut self, to: Register, place: (Register, i16)) -> &mut Program {
+        const TO_BIG_ENDIAN: u32 = 0xdc;
+        self.load(BPF_H, to, place).add(TO_BIG_ENDIAN, to, Number(16), 0)
+    }
+
+    /// Reads some of a socket's frame into [`RESULT`].
+    pub fn load_from_frame(&mut self, width: u32, offset: i32) -> &mut Program {
+        self.add(BPF_LD | width | BPF_ABS, RESULT, Number(offset), 0)
+    }
+
+    pub fn store(&mut self, width: u32, (base, offset): (Register, i16), operand: Operand) -> &mut Program {
+        let class = if matches!(operand, In(_)) { BPF_STX } else { BPF_ST };
+        self.add(class | width | BPF_MEM, base, operand, offset)
+    }
+
+    /// Stores a word that other CPUs see only after all earlier stores. It may spoil `from`.
+    pub fn publish(&mut self, (base, offset): (Register, i16), from: Register) -> &mut Program {
+        const BPF_ATOMIC: u32 = 0xc0;
+        const EXCHANGE: i32 = 0xe1;
+        match cfg!(target_arch = "x86_64") {
+            true => self.store(BPF_DW, (base, offset), In(from)),
+            false => self.add_whole(BPF_STX | BPF_DW | BPF_ATOMIC, base, from, offset, EXCHANGE),
+        }
+    }
+
+    pub fn labels<const N: usize>(&mut self) -> [Label; N] {
+        self.labels += N;
+        std::array::from_fn(|number| Label(self.labels - N + number))
+    }
+
+    pub fn jump_if(&mut self, (register, test, operand): Test, label: Label) -> &mut Program {
+        self.open_jumps.push((self.instructions.len(), label));
+        self.add(BPF_JMP | test | operand.source(), register, operand, 0)
+    }
+
+    pub fn jump(&mut self, label: Label) -> &mut Program {
+        self.jump_if((RESULT, BPF_JA, Number(0)), label)
+    }
+
+    /// Jumps unless so many bytes lie between two pointers into a frame. It spoils [`RESULT`].
+    pub fn jump_if_short(&mut self, [start, end]: [Register; 2], bytes: i32, label: Label) -> &mut Program {
+        self.set_sum(RESULT, start, bytes).jump_if((RESULT, BPF_JGT, In(end)), label)
+    }
+
+    /// Makes the jumps to a label lead here.
+    pub fn place(&mut self, label: Label) -> &mut Program {
+        for (at, _) in self.open_jumps.extract_if(.., |(_, wanted)| *wanted == label) {
+            self.instructions[at].offset = (self.instructions.len() - at - 1) as i16;
+        }
+        self
+    }
+
+    /// Adds what `body` does, to be skipped if the test holds.
+    pub fn unless(&mut self, test: Test, body: impl FnOnce(&mut Program) -> &mut Program) -> &mut Program {
+        let [after] = self.labels();
+        body(self.jump_if(test, after)).place(after)
+    }
+
+    pub fn call(&mut self, helper: i32) -> &mut Program {
+        const BPF_CALL: u32 = 0x80;
+        self.add(BPF_JMP | BPF_CALL, RESULT, Number(helper), 0)
+    }
+
+    pub fn exit(&mut self, result: Operand) -> &mut Program {
+        const BPF_EXIT: u32 = 0x90;
+        self.set(RESULT, result).add(BPF_JMP | BPF_EXIT, RESULT, Number(0), 0)
+    }
+
+    pub fn load_as_socket_filter(&self) -> io::Result<OwnedFd> {
+        const SOCKET_FILTER: u32 = 1;
+        self.load_as(SOCKET_FILTER, 0)
+    }
+
+    /// It also gets the frames that lie in several buffers.
+    pub fn load_as_xdp(&self) -> io::Result<OwnedFd> {
+        const XDP: u32 = 6;
+        const HAS_FRAGS: u32 = 1 << 5;
+        self.load_as(XDP, HAS_FRAGS)
+    }
+
+    fn load_as(&self, kind: u32, flags: u32) -> io::Result<OwnedFd> {
+        const BPF_PROG_LOAD: c_int = 5;
+        #[repr(C)]
+        struct Request {
+            kind: u32,
+            count: u32,
+            instructions: u64,
+            licence: u64,
+            log_and_version: [u32; 5],
+            flags: u32,
+            name: [u8; 16],
+        }
+        assert!(self.open_jumps.is_empty(), "a label has no place");
+        let request = Request {
+            kind,
+            count: self.instructions.len() as u32,
+            instructions: self.instructions.as_ptr() as u64,
+            licence: c"MIT OR Apache-2.0".as_ptr() as u64,
+            log_and_version: [0; 5],
+            flags,
+            name: *b"crosstap\0\0\0\0\0\0\0\0",
+        };
+        // SAFETY: the instructions and the licence outlive the call.
+        unsafe { create(BPF_PROG_LOAD, &request) }
+    }
+}

@@ -1,0 +1,129 @@
+//! Chooses between XDP and the packet rings.
+
+use std::io;
+
+use libc::c_int;
+
+use super::host_addresses::ip_addresses_behind;
+use super::link::{InterfaceState, Links};
+use super::socket::Socket;
+use super::xdp::{self, Port, Xdp};
+
+/// These run XDP on every frame, and do not count those that end there as `rx_dropped`, as ena and virtio_net do.
+const KNOWN_DRIVERS: [&str; 9] =
+    ["bnxt_en", "i40e", "ice", "igb", "igc", "ixgbe", "mlx4_en", "mlx5_core", "veth"];
+
+/// The way by which the kernel hands over received frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CapturePath {
+    /// XDP on a dedicated mirror port whose driver is known to suit, and else the packet rings.
+    #[default]
+    Auto,
+    /// XDP on any port that takes it.
+    Xdp,
+    Rings,
+}
+
+/// Why an interface is not captured through XDP.
+#[derive(Debug, thiserror::Error)]
+pub enum NoXdp {
+    #[error("they were asked for")]
+    NotWanted,
+    #[error("XDP is only for an Ethernet card or a veth, with nothing stacked on it")]
+    NoPort,
+    #[error(
+        "the port has an IP address, and no tunnel ends are named, so it may not be dedicated to a mirror"
+    )]
+    NotDedicated,
+    #[error("its driver, {0}, is not known to suit XDP")]
+    UnknownDriver(String),
+    #[error("the card merges segments (LRO)")]
+    Merges,
+    #[error("a real-time kernel may interrupt XDP")]
+    RealTime,
+    #[error("another capture ran on the port at this agent's start")]
+    OtherCapture,
+    #[error("an agent that was stopped, or another user's, had XDP on the port at this one's start")]
+    OtherAgent,
+    #[error("the port has another XDP program")]
+    OtherProgram,
+    #[error("XDP needs the capability CAP_NET_ADMIN")]
+    NotPermitted,
+    #[error("XDP needs Linux 6.6, and a driver that has it at this MTU: {0}")]
+    Refused(io::Error),
+}
+
+impl NoXdp {
+    /// Whether the cause ends with another capture.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, NoXdp::OtherCapture | NoXdp::OtherAgent)
+    }
+}
+
+impl From<io::Error> for NoXdp {
+    fn from(error: io::Error) -> NoXdp {
+        if error.raw_os_error() == Some(libc::EPERM) { NoXdp::NotPermitted } else { NoXdp::Refused(error) }
+    }
+}
+
+/// Starts XDP with a pool of so many `bytes`, if that is `wanted` and harms nobody.
+pub(super) fn start_xdp(
+    wanted: CapturePath,
+    links: &mut Links,
+    link: &InterfaceState,
+    bytes: usize,
+) -> Result<Xdp, NoXdp> {
+    let index = link.id.index;
+    if wanted == CapturePath::Rings {
+        return Err(NoXdp::NotWanted);
+    }
+    // Only by joining does a successor give each frame the same time as the agent before it.
+    if let Some(port) = Port::join(index)? {
+        return Ok(Xdp::start(port, index, bytes)?);
+    }
+    check_port(links, link)?;
+    if wanted == CapturePath::Auto {
+        check_dedicated(link)?;
+    }
+    // The card would restart its queues, and the other capture may not notice what it loses.
+    if link.captures > 0 {
+        return Err(NoXdp::OtherCapture);
+    }
+    Ok(Xdp::start(Port::open(index)?, index, bytes)?)
+}
+
+fn check_port(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp> {
+    let is_port =
+        link.hardware == libc::ARPHRD_ETHER && (link.is_card && !link.is_bundle || link.peer.is_some());
+    if !is_port || link.has_master || links.has_further_addresses(link.id.index)? {
+        Err(NoXdp::NoPort)
+    } else if link.xdp_program.is_some() {
+        Err(if xdp::has_agents(link.id.index) { NoXdp::OtherAgent } else { NoXdp::OtherProgram })
+    } else if rustix::system::uname().version().to_string_lossy().contains("PREEMPT_RT") {
+        Err(NoXdp::RealTime)
+    } else if Socket::new(true)?.has_lro(link.id.index) {
+        Err(NoXdp::Merges)
+    } else {
+        Ok(())
+    }
+}
+
+/// Attaching interrupts a card's traffic for a moment, which only a mirror's port is sure to bear.
+fn check_dedicated(link: &InterfaceState) -> Result<(), NoXdp> {
+    let takes_tunnels = crosstap_packet::tunnel_ends().is_some_and(|ends| !ends.is_empty());
+    if !takes_tunnels && !ip_addresses_behind(link.address)?.is_empty() {
+        return Err(NoXdp::NotDedicated);
+    }
+    let driver = Socket::new(true)?.driver(link.id.index).unwrap_or_else(|| "unnamed".into());
+    if KNOWN_DRIVERS.contains(&&*driver) { Ok(()) } else { Err(NoXdp::UnknownDriver(driver)) }
+}
+
+/// Waits until the XDP of other agents passes all frames, once this capture has asked for promiscuous mode.
+/// Returns whether there are any.
+pub(super) fn wait_for_other_agents(index: c_int) -> bool {
+    let has_agents = xdp::has_agents(index);
+    if has_agents {
+        std::thread::sleep(xdp::LEASE + xdp::LEASE / 10);
+    }
+    has_agents
+}

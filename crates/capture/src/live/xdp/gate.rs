@@ -1,0 +1,235 @@
+//! The program in the driver, which all agents of a port share. It stamps each frame once, decides whether the host's
+//! stack gets it, and lets each agent's [recorder](super::recorder) copy it.
+//!
+//! Agents of different releases meet here. A change to the [`Board`]'s layout needs a new [`VERSION`].
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::atomic::Ordering;
+
+use crosstap_packet::UdpTunnel;
+use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_LSH, BPF_OR, BPF_W, BPF_XOR};
+
+use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16};
+use crate::live::bpf::Operand::{In, Number};
+use crate::live::bpf::{ARGUMENTS, BPF_DW, BPF_JNE, FRAME, Label, Map, Program, RESULT, Register, helper};
+use crate::live::mapping::Mapping;
+
+pub const VERSION: u8 = 1;
+/// So many agents can capture one port.
+pub const SEATS: u32 = 4;
+
+// Places on the board.
+const ADDRESS: i16 = 0;
+const DROP_UNTIL: i16 = 8;
+const ENDS_ERSPAN: i16 = 16;
+/// So many IP addresses of each version are known. Tunnels to others pass.
+const ADDRESSES: i16 = 4;
+const V4_ADDRESSES: i16 = 32;
+const V6_ADDRESSES: i16 = 64;
+/// A byte for each UDP port, which is set if mirrors may be sent there.
+const MIRROR_PORTS: i16 = 128;
+const DESKS: usize = MIRROR_PORTS as usize + (1 << 16);
+
+/// What belongs to one CPU lies this far from the next one's, since processors fetch cache lines in pairs.
+pub const CPU_BYTES: usize = 128;
+
+// Places on a CPU's desk, where the gate leaves what it knows of the present frame.
+const BUSY: i16 = 0;
+pub const STAMP: i16 = 8;
+pub const NOTES: i16 = 16;
+
+// Bits of the notes. With `PASSES` they make the verdict: `XDP_DROP` is 1, and `XDP_PASS` 2.
+pub const PASSES: u16 = 1;
+pub const IS_HOSTS: u16 = 2;
+
+/// The memory that the gate shares with the agents.
+pub struct Board {
+    pub map: Map,
+    /// The recorders, by seat.
+    pub recorders: Map,
+    memory: Mapping,
+    cpus: usize,
+}
+
+impl Board {
+    pub fn new(cpus: usize) -> io::Result<Board> {
+        Board::of(Map::array(Board::bytes(cpus), 1)?, Map::programs(SEATS as usize)?, cpus)
+    }
+
+    /// The one that has these maps.
+    pub fn of(map: Map, recorders: Map, cpus: usize) -> io::Result<Board> {
+        Ok(Board { memory: map.mapped(Board::bytes(cpus))?, map, recorders, cpus })
+    }
+
+    fn bytes(cpus: usize) -> usize {
+        DESKS + cpus.next_power_of_two() * CPU_BYTES
+    }
+
+    fn set(&self, at: i16, word: u64) {
+        self.memory.word(at as usize).store(word, Ordering::Release);
+    }
+
+    /// Says which frames are the host's. ERSPAN to its addresses is a mirror's, unless it `takes_erspan` itself.
+    pub fn set_host(&self, [a, b, c, d, e, f]: [u8; 6], addresses: &[IpAddr], takes_erspan: bool) {
+        self.set(ADDRESS, u64::from_ne_bytes([a, b, c, d, e, f, 0, 0]));
+        self.set(ENDS_ERSPAN, takes_erspan.into());
+        let (mut v4, mut v6) = (Vec::new(), Vec::new());
+        for address in addresses {
+            match address {
+                IpAddr::V4(address) => v4.extend(address.octets()),
+                IpAddr::V6(address) => v6.extend(address.octets()),
+            }
+        }
+        for (start, mut bytes, each) in [(V4_ADDRESSES, v4, 4), (V6_ADDRESSES, v6, 16)] {
+            bytes.resize(each * ADDRESSES as usize, 0);
+            let words = bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word));
+            (start..).step_by(8).zip(words).for_each(|(at, word)| self.set(at, word));
+        }
+    }
+
+    /// Adds the ports of the tunnels that this process would read, and in which mirrors are sent.
+    pub fn add_mirror_ports(&self) {
+        use UdpTunnel::*;
+        for port in 0..=u16::MAX {
+            if matches!(UdpTunnel::on(0, port), Some(Vxlan | Geneve | Gre | Tzsp | JuniperMirror)) {
+                let (at, mut bytes) = (MIRROR_PORTS as usize + usize::from(port), [0; 8]);
+                bytes[at % 8] = 1;
+                self.memory.word(at & !7).fetch_or(u64::from_ne_bytes(bytes), Ordering::Relaxed);
+            }
+        }
+    }
+
+    /// Frames that are not the host's end at the gate until this time, by the stamps' clock. Later ones pass.
+    pub fn drop_until(&self, time_ns: u64) {
+        self.set(DROP_UNTIL, time_ns);
+    }
+
+    /// If a CPU is at work on a frame, a time that is no later than that frame's stamp. Otherwise it has recorded or
+    /// counted all that it has stamped: it says that it is busy before it reads the clock.
+    pub fn busy_since(&self, cpu: usize) -> Option<u64> {
+        let read = |at: i16| self.memory.word(DESKS + cpu * CPU_BYTES + at as usize).load(Ordering::Acquire);
+        (read(BUSY) != 0).then(|| read(STAMP))
+    }
+
+    /// Points `desk` to this CPU's, and leaves in [`RESULT`] how far that is from the first.
+    pub fn find_desk(&self, program: &mut Program, desk: Register) {
+        let mask = self.cpus.next_power_of_two() as i32 - 1;
+        program.call(helper::GET_SMP_PROCESSOR_ID).compute(BPF_AND, RESULT, Number(mask));
+        program.compute(BPF_LSH, RESULT, Number(CPU_BYTES.ilog2() as i32));
+        program.set_address(desk, &self.map, DESKS).compute(BPF_ADD, desk, In(RESULT));
+    }
+
+    /// Goes on in the first recorder from this seat on. If there is none, it ends the frame's turn.
+    pub fn hand_on(&self, program: &mut Program, desk: Register, first_seat: u32) {
+        let [first, second, third, ..] = ARGUMENTS;
+        for seat in first_seat..SEATS {
+            program.set(first, In(FRAME)).set_map(second, &self.recorders).set(third, Number(seat as i32));
+            program.call(helper::TAIL_CALL);
+        }
+        program.load(BPF_H, first, (desk, NOTES)).compute(BPF_AND, first, Number(PASSES.into()));
+        program.set(second, Number(0)).publish((desk, BUSY), second);
+        program.compute(BPF_ADD, first, Number(1)).exit(In(first));
+    }
+
+    pub fn gate(&self) -> Program {
+        let ([data, end, word, other, _], [desk, notes, board]) = (ARGUMENTS, [7, 8, 9].map(Register));
+        let mut program = Program::default();
+        let [hosts, decided] = program.labels();
+        self.find_desk(program.set(FRAME, In(ARGUMENTS[0])), desk);
+        program.store(BPF_DW, (desk, BUSY), Number(1));
+        program.call(helper::KTIME_GET_TAI_NS).store(BPF_DW, (desk, STAMP), In(RESULT));
+
+        program.set(notes, Number(PASSES.into())).set_address(board, &self.map, 0);
+        load_bounds(&mut program, [data, end]).jump_if_short([data, end], 14, decided);
+        program.load(BPF_B, word, (data, 0)).jump_if((word, BPF_JSET, Number(1)), decided);
+        jump_if_equal(&mut program, (data, 0), (board, ADDRESS), &[BPF_W, BPF_H], hosts);
+        program.load(BPF_DW, word, (desk, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
+        program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(0))).jump(decided);
+
+        program.place(hosts).set(notes, Number((PASSES | IS_HOSTS).into()));
+        jump_unless_mirror(&mut program, [data, end], board, decided);
+        program.load(BPF_DW, word, (desk, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
+        program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(IS_HOSTS.into())));
+
+        self.hand_on(program.place(decided).store(BPF_H, (desk, NOTES), In(notes)), desk, 0);
+        program
+    }
+}
+
+/// Points to the start and the end of the frame's first buffer.
+pub fn load_bounds(program: &mut Program, [data, end]: [Register; 2]) -> &mut Program {
+    program.load(BPF_W, data, (FRAME, 0)).load(BPF_W, end, (FRAME, 4))
+}
+
+/// Compares the bytes at two places, in pieces of these widths.
+fn jump_if_equal(
+    program: &mut Program,
+    a: (Register, i16),
+    b: (Register, i16),
+    widths: &[u32],
+    label: Label,
+) {
+    let ([_, _, word, other, differing], mut at) = (ARGUMENTS, 0);
+    program.set(differing, Number(0));
+    for &width in widths {
+        program.load(width, word, (a.0, a.1 + at)).load(width, other, (b.0, b.1 + at));
+        program.compute(BPF_XOR, word, In(other)).compute(BPF_OR, differing, In(word));
+        at += if width == BPF_DW { 8 } else { 4 };
+    }
+    program.jump_if((differing, BPF_JEQ, Number(0)), label);
+}
+
+/// Goes on only for a mirror's tunnel that ends at one of the host's addresses, where nothing listens for it.
+fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: Register, other: Label) {
+    const THIS_NAMESPACE: i32 = -1;
+    let [first, second, word, fourth, fifth] = ARGUMENTS;
+    let [mirror] = program.labels();
+    program
+        .load(BPF_H, word, (data, 12))
+        .unless((word, BPF_JNE, be16(libc::ETH_P_8021Q as u16)), |program| {
+            program.compute(BPF_ADD, data, Number(4))
+        });
+    for is_v6 in [false, true] {
+        let (ether_type, protocol_at, addresses_at, known, widths) = match is_v6 {
+            false => (libc::ETH_P_IP, 23, 26, V4_ADDRESSES, &[BPF_W][..]),
+            true => (libc::ETH_P_IPV6, 20, 22, V6_ADDRESSES, &[BPF_DW; 2][..]),
+        };
+        let (each, [next_version, local, udp]) = (if is_v6 { 16 } else { 4 }, program.labels());
+        let payload = addresses_at + 2 * each;
+        program.jump_if_short([data, end], (payload + 4).into(), other);
+        program.load(BPF_H, word, (data, 12)).jump_if((word, BPF_JNE, be16(ether_type as u16)), next_version);
+        if !is_v6 {
+            program.load(BPF_B, word, (data, 14)).jump_if((word, BPF_JNE, Number(0x45)), other);
+            program.load(BPF_H, word, (data, 20)).jump_if((word, BPF_JSET, be16(FRAGMENT_BITS)), other);
+        }
+        for number in 0..ADDRESSES {
+            jump_if_equal(
+                program,
+                (data, addresses_at + each),
+                (board, known + number * each),
+                widths,
+                local,
+            );
+        }
+        program.jump(other).place(local).load(BPF_B, word, (data, protocol_at));
+        program.jump_if((word, BPF_JEQ, Number(libc::IPPROTO_UDP)), udp);
+        program.jump_if((word, BPF_JNE, Number(libc::IPPROTO_GRE)), other);
+        program.load(BPF_DW, word, (board, ENDS_ERSPAN)).jump_if((word, BPF_JNE, Number(0)), other);
+        program.load(BPF_H, word, (data, payload + 2)).jump_if((word, BPF_JEQ, be16(ERSPAN_I_OR_II)), mirror);
+        program.jump_if((word, BPF_JEQ, be16(ERSPAN_III)), mirror).jump(other);
+
+        program.place(udp).load_be16(word, (data, payload + 2)).compute(BPF_AND, word, Number(0xffff));
+        program.set(fourth, In(board)).compute(BPF_ADD, fourth, In(word));
+        program.load(BPF_B, word, (fourth, MIRROR_PORTS)).jump_if((word, BPF_JEQ, Number(0)), other);
+        // The addresses and ports lie in the frame as they do in a `struct bpf_sock_tuple`.
+        program.set_sum(second, data, addresses_at.into()).set(first, In(FRAME));
+        program
+            .set(word, Number((2 * each + 4).into()))
+            .set(fourth, Number(THIS_NAMESPACE))
+            .set(fifth, Number(0));
+        program.call(helper::SK_LOOKUP_UDP).jump_if((RESULT, BPF_JEQ, Number(0)), mirror);
+        program.set(first, In(RESULT)).call(helper::SK_RELEASE).jump(other).place(next_version);
+    }
+    program.jump(other).place(mirror);
+}

@@ -1,0 +1,218 @@
+//! The memory that a [recorder](super::recorder) fills, and its reader.
+//!
+//! Each CPU writes a *lane*: a chain of chunks that it takes from one pool. So no word has two writers, the number of
+//! receive queues does not matter, and a single busy queue can use all memory. The chunk that was freed last is taken
+//! first, so a reader that keeps up works in the processor's cache.
+//!
+//! A chunk has the frames' bytes from its start upwards, and an entry for each from its end downwards. Putting frames in
+//! order takes only the entries.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::gate::{Board, CPU_BYTES, IS_HOSTS, PASSES};
+use super::measure::port_table;
+use crate::live::bpf::Map;
+use crate::live::mapping::Mapping;
+use crate::live::scan::{Found, FrameRing, Progress};
+use crate::live::slot::field;
+
+pub const CHUNK_BYTES: usize = 64 << 10;
+pub const ENTRY_BYTES: usize = 16;
+/// Behind it lies the word that leads to the next chunk.
+pub const FIRST_ENTRY: usize = CHUNK_BYTES - 2 * ENTRY_BYTES;
+/// The gate's notes lie above the length.
+pub const NOTES_SHIFT: i32 = 12;
+/// Where the lanes' states begin, behind the table of ports.
+pub const LANES: usize = 1 << 16;
+/// A frame's place has 32 bits.
+const MOST_CHUNKS: usize = (1 << 32) / CHUNK_BYTES;
+const PREFETCH_ENTRIES: usize = 48;
+
+/// Places in an entry.
+pub mod entry {
+    pub const STAMP: i16 = 0;
+    pub const WIRE_LEN: i16 = 8;
+    pub const START: i16 = 12;
+    pub const LEN_AND_NOTES: i16 = 14;
+}
+
+/// Places in a lane's state. The reader looks at the first two.
+pub mod state {
+    /// The chunk's number in the upper half, and in the lower how many frames are complete in it.
+    pub const HEAD: i16 = 0;
+    pub const DROPS: i16 = 8;
+    pub const CHUNK: i16 = 16;
+    pub const SPARE: i16 = 20;
+    pub const COUNT: i16 = 24;
+    /// The chunk's bytes of frames.
+    pub const USED: i16 = 28;
+    pub const WIRE_LEN: i16 = 32;
+    pub const KEPT: i16 = 36;
+}
+
+pub struct Pool {
+    pub chunks: Map,
+    pub memory: Arc<Mapping>,
+    /// The numbers of the chunks that are in no lane.
+    pub free: Map,
+    pub states: Map,
+    state_memory: Mapping,
+}
+
+impl Pool {
+    /// It takes the largest power of two within `bytes`, but at least four chunks for each CPU.
+    pub fn new(bytes: usize, cpus: usize) -> io::Result<Pool> {
+        let count = (1 << (bytes / CHUNK_BYTES).ilog2()).max(4 * cpus.next_power_of_two()).min(MOST_CHUNKS);
+        let state_bytes = LANES + cpus.next_power_of_two() * CPU_BYTES;
+        let (chunks, free, states) =
+            (Map::array(CHUNK_BYTES, count)?, Map::stack(count)?, Map::array(state_bytes, 1)?);
+        let (memory, state_memory) =
+            (Arc::new(chunks.mapped(count * CHUNK_BYTES)?), states.mapped(state_bytes)?);
+        for (at, &word) in (0..).step_by(8).zip(port_table().as_chunks().0) {
+            state_memory.word(at).store(u64::from_ne_bytes(word), Ordering::Relaxed);
+        }
+        // Each lane begins in the chunk that has its CPU's number.
+        for cpu in 0..cpus {
+            let word = |at: i16| state_memory.word(LANES + cpu * CPU_BYTES + at as usize);
+            word(state::HEAD).store((cpu as u64) << 32, Ordering::Relaxed);
+            word(state::CHUNK).store((cpu as u64) << 32 | cpu as u64, Ordering::Relaxed);
+        }
+        (cpus..count).rev().try_for_each(|chunk| free.push(chunk as u32))?;
+        Ok(Pool { chunks, memory, free, states, state_memory })
+    }
+}
+
+pub struct Lane {
+    pool: Arc<Pool>,
+    cpu: usize,
+    /// The chunk that is being read, and how many of its frames have been.
+    chunk: u32,
+    count: u32,
+    /// The latest time that one of those was given.
+    latest_ns: u64,
+    /// The chunks that have been read, each with that time.
+    held: VecDeque<(u32, u64)>,
+    /// What the last [look](Lane::look) found: the head, and a time before which all frames are behind it.
+    head: u64,
+    settled_ns: u64,
+    drops: u64,
+    /// How far the stamps' clock is ahead of the wall clock.
+    offset_ns: u64,
+    progress: Progress,
+}
+
+impl Lane {
+    pub fn new(pool: &Arc<Pool>, cpu: usize) -> Lane {
+        Lane {
+            pool: Arc::clone(pool),
+            cpu,
+            chunk: cpu as u32,
+            count: 0,
+            latest_ns: 0,
+            held: VecDeque::new(),
+            head: (cpu as u64) << 32,
+            settled_ns: 0,
+            drops: 0,
+            offset_ns: 0,
+            progress: Progress::default(),
+        }
+    }
+
+    /// Finds what the next [`collect`](FrameRing::collect) may take, and returns how many frames have found no room
+    /// since the last look. The clock has shown `now_ns` before this call.
+    pub fn look(&mut self, board: &Board, now_ns: u64, offset_ns: u64) -> u64 {
+        self.offset_ns = offset_ns;
+        self.settled_ns =
+            board.busy_since(self.cpu).map_or(now_ns, |stamp_ns| stamp_ns.saturating_sub(offset_ns));
+        let state = LANES + self.cpu * CPU_BYTES;
+        let read = |at: i16| self.pool.state_memory.word(state + at as usize).load(Ordering::Acquire);
+        let drops = read(state::DROPS);
+        self.head = read(state::HEAD);
+        drops - std::mem::replace(&mut self.drops, drops)
+    }
+}
+
+impl FrameRing for Lane {
+    fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    fn collect(&mut self, now_ns: u64, mut most_frames: usize, mut found: impl FnMut(Found) -> u64) -> u64 {
+        let memory = &*self.pool.memory;
+        loop {
+            let (start, is_last) =
+                (self.chunk as usize * CHUNK_BYTES, self.chunk == (self.head >> 32) as u32);
+            let link = || memory.word(start + FIRST_ENTRY + ENTRY_BYTES).load(Ordering::Relaxed);
+            let end = if is_last { self.head } else { link() };
+            let (left, mut latest_ns) = ((end as u32 - self.count) as usize, self.latest_ns);
+            let taken = left.min(most_frames);
+            for number in (self.count as usize..).take(taken) {
+                let at = start + FIRST_ENTRY - number * ENTRY_BYTES;
+                crosstap_packet::prefetch(
+                    memory.start.wrapping_add(at).wrapping_sub(PREFETCH_ENTRIES * ENTRY_BYTES),
+                );
+                // SAFETY: the entry and its frame are complete, and their chunk is not free.
+                latest_ns = latest_ns.max(found(unsafe { found_at(memory, start, at, self.offset_ns) }));
+            }
+            (self.count, self.latest_ns, most_frames) =
+                (self.count + taken as u32, latest_ns, most_frames - taken);
+            self.progress.has_backlog = taken < left;
+            if is_last || taken < left {
+                break;
+            }
+            self.held.push_back((self.chunk, latest_ns));
+            (self.chunk, self.count) = ((end >> 32) as u32, 0);
+        }
+        self.progress.covered_ns = if self.progress.has_backlog { self.latest_ns } else { self.settled_ns };
+        self.progress.covered_ns.min(now_ns)
+    }
+
+    fn release_before(&mut self, time_ns: u64) {
+        // The stack has room for all, but the kernel may give up waiting for its lock.
+        while let Some(&(chunk, latest_ns)) = self.held.front()
+            && latest_ns < time_ns
+            && self.pool.free.push(chunk).is_ok()
+        {
+            self.held.pop_front();
+        }
+    }
+}
+
+/// # Safety
+/// A complete entry lies `at` this place, in a chunk that has this `start` and is not freed while the result is in use.
+#[inline(always)]
+unsafe fn found_at(memory: &Mapping, start: usize, at: usize, offset_ns: u64) -> Found<'_> {
+    // SAFETY: the kernel does not write it again.
+    let entry = unsafe { memory.bytes(at as u32, ENTRY_BYTES) };
+    let half = |at: i16| u16::from_ne_bytes(field(entry, at as usize));
+    let (offset, len_and_notes) = (start as u32 + u32::from(half(entry::START)), half(entry::LEN_AND_NOTES));
+    let (len, notes) = (len_and_notes % (1 << NOTES_SHIFT), len_and_notes >> NOTES_SHIFT);
+    // SAFETY: nor these.
+    let data = unsafe { memory.bytes(offset, len.into()) };
+    Found {
+        stamp_ns: u64::from_ne_bytes(field(entry, entry::STAMP as usize)).saturating_sub(offset_ns),
+        offset,
+        data,
+        wire_len: u32::from_ne_bytes(field(entry, entry::WIRE_LEN as usize)),
+        is_merged: false,
+        passed_as: if notes & PASSES == 0 { None } else { protocol(data) },
+        is_sent: false,
+        is_hosts: notes & IS_HOSTS != 0,
+        has_own_stamp: false,
+    }
+}
+
+/// What the kernel takes for a frame's protocol, once it has taken off one tag.
+#[inline(never)]
+fn protocol(frame: &[u8]) -> Option<u16> {
+    let word = |at: usize| Some(i32::from(u16::from_be_bytes(*frame.get(at..)?.first_chunk()?)));
+    let at = if matches!(word(12)?, libc::ETH_P_8021Q | libc::ETH_P_8021AD) { 16 } else { 12 };
+    Some(match word(at)? {
+        kind @ libc::ETH_P_802_3_MIN.. => kind,
+        _ if word(at + 2) == Some(0xffff) => libc::ETH_P_802_3,
+        _ => libc::ETH_P_802_2,
+    } as u16)
+}

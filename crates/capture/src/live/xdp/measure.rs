@@ -1,0 +1,229 @@
+//! The part of a recorder that finds how many of a frame's bytes the parser will read.
+//!
+//! It follows only the usual wrappings, and only where the parser can read them in no other way. Of any other frame it
+//! keeps as much as a packet ring does. Without `CAP_PERFMON` a pointer into a frame may move only by constants, so each
+//! length of a header has its own branch.
+
+use crosstap_packet::{BEFORE_IP, UdpTunnel};
+use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_OR, BPF_RSH, BPF_SUB};
+
+use super::gate::load_bounds;
+use crate::live::bpf::Operand::{self, In, Number};
+use crate::live::bpf::{ARGUMENTS, BPF_JNE, Label, Map, Program, RESULT, Register};
+use crate::live::filter::OTHER_BYTES;
+
+pub const ERSPAN_I_OR_II: u16 = 0x88be;
+pub const ERSPAN_III: u16 = 0x22eb;
+/// Of IPv4's flags and offset.
+pub const FRAGMENT_BITS: u16 = 0x3fff;
+
+/// A mirror's tunnel may hold a link's own.
+const MOST_TUNNELS: usize = 2;
+const MOST_TAGS: usize = 2;
+const MOST_LABELS: usize = 5;
+/// What is kept after the IP header of UDP that is no tunnel, and of ESP. In that much the agent looks for a tunnel
+/// that it was not told of.
+const UNKNOWN_BYTES: i32 = 200;
+
+// What a UDP port means. The table has that of a destination in a byte's low half, and that of a source in its high one.
+const VXLAN: u8 = 1;
+const GTP_U: u8 = 2;
+const OTHER_TUNNEL: u8 = 4;
+const QUIC: u8 = 8;
+
+const NEXT: Register = ARGUMENTS[0];
+const END: Register = ARGUMENTS[1];
+/// How far `NEXT` is into the frame, and in the end the result.
+pub const KEPT: Register = ARGUMENTS[2];
+const WORD: Register = ARGUMENTS[3];
+const OTHER: Register = ARGUMENTS[4];
+/// The frame's length on the wire, and then where the last IP header says that its packet ends.
+pub const LIMIT: Register = Register(8);
+
+/// What two bytes in the network's order are loaded as.
+pub fn be16(number: u16) -> Operand {
+    Number(number.to_be().into())
+}
+
+/// A byte for each UDP port.
+pub fn port_table() -> Vec<u8> {
+    let meaning = |port, tunnel| match tunnel {
+        Some(UdpTunnel::Vxlan) => VXLAN,
+        Some(UdpTunnel::GtpU) => GTP_U,
+        Some(_) => OTHER_TUNNEL,
+        None => QUIC * u8::from(port == 443),
+    };
+    let both = |port| meaning(port, UdpTunnel::on(0, port)) | meaning(port, UdpTunnel::on(port, 0)) << 4;
+    (0..=u16::MAX).map(both).collect()
+}
+
+/// Sets [`KEPT`], which may exceed the frame's length. `ports` begins with the [`port_table`].
+pub fn measure(program: &mut Program, ports: &Map) {
+    let [unusual, done, mut ethernet, mut guessed] = program.labels();
+    load_bounds(program, [NEXT, END]).set(KEPT, Number(0));
+    let mut walk = Walk { program, unusual, done };
+    for depth in 0..=MOST_TUNNELS {
+        let [v4, v6, payload] = walk.program.labels();
+        walk.link(ethernet, [v4, v6]);
+        walk.guess(guessed, [v4, v6]);
+        walk.ip([v4, v6], payload);
+        walk.program.place(payload);
+        if depth < MOST_TUNNELS {
+            [ethernet, guessed] = walk.program.labels();
+            walk.udp(ports, ethernet, guessed);
+            walk.erspan(ethernet);
+        }
+    }
+    program.place(unusual).set(KEPT, Number(OTHER_BYTES as i32)).place(done);
+}
+
+struct Walk<'a> {
+    program: &'a mut Program,
+    unusual: Label,
+    done: Label,
+}
+
+impl Walk<'_> {
+    fn need(&mut self, bytes: i32) -> &mut Program {
+        self.program.jump_if_short([NEXT, END], bytes, self.unusual)
+    }
+
+    /// Gives up unless the masked field has this value.
+    fn expect(&mut self, at: i16, mask: u16, value: u16) {
+        self.program.load(BPF_H, WORD, (NEXT, at)).compute(BPF_AND, WORD, be16(mask));
+        self.program.jump_if((WORD, BPF_JNE, be16(value)), self.unusual);
+    }
+
+    /// Steps over Ethernet, tags and labels. It goes on only after labels.
+    fn link(&mut self, start: Label, [v4, v6]: [Label; 2]) {
+        let [labels, last] = self.program.labels();
+        self.program.place(start);
+        for tags in 0..=MOST_TAGS {
+            let len = if tags == 0 { 14 } else { 4 };
+            skip(self.need(len).load(BPF_H, WORD, (NEXT, len as i16 - 2)), len);
+            for (kind, label) in [(libc::ETH_P_IP, v4), (libc::ETH_P_IPV6, v6), (libc::ETH_P_MPLS_UC, labels)]
+            {
+                self.program.jump_if((WORD, BPF_JEQ, be16(kind as u16)), label);
+            }
+            self.program.unless((WORD, BPF_JEQ, be16(libc::ETH_P_8021Q as u16)), |program| {
+                program.jump_if((WORD, BPF_JNE, be16(libc::ETH_P_8021AD as u16)), self.unusual)
+            });
+        }
+        self.program.jump(self.unusual).place(labels);
+        for _ in 0..MOST_LABELS {
+            skip(self.need(4).load(BPF_B, WORD, (NEXT, 2)), 4).jump_if((WORD, BPF_JSET, Number(1)), last);
+        }
+        self.program.jump(self.unusual).place(last);
+    }
+
+    /// Nothing says what labels or GTP-U carry. The parser takes it for IP without looking further if the length fits,
+    /// and there is no EtherType where a frame would have it.
+    fn guess(&mut self, start: Label, versions: [Label; 2]) {
+        const MOST_TRAILER_BYTES: i32 = 32;
+        self.program.place(start);
+        self.need(20).load(BPF_H, WORD, (NEXT, 12));
+        BEFORE_IP
+            .iter()
+            .for_each(|&kind| _ = self.program.jump_if((WORD, BPF_JEQ, be16(kind)), self.unusual));
+        self.program.load(BPF_B, WORD, (NEXT, 0)).compute(BPF_RSH, WORD, Number(4));
+        for (version, label) in [4, 6].into_iter().zip(versions) {
+            self.program.unless((WORD, BPF_JNE, Number(version)), |program| {
+                load_end(program, WORD, version == 6).set(OTHER, In(LIMIT)).compute(BPF_SUB, OTHER, In(WORD));
+                program.jump_if((OTHER, BPF_JGT, Number(MOST_TRAILER_BYTES)), self.unusual).jump(label)
+            });
+        }
+        self.program.jump(self.unusual);
+    }
+
+    /// Ends the walk at TCP. Any other `payload` has its protocol in `WORD`.
+    fn ip(&mut self, [v4, v6]: [Label; 2], payload: Label) {
+        for (label, len, protocol_at) in [(v4, 20, 9), (v6, 40, 6)] {
+            self.program.place(label);
+            self.need(len + 14);
+            if label == v4 {
+                self.expect(0, 0xff00, 0x4500);
+                self.expect(6, FRAGMENT_BITS, 0);
+            }
+            let program = self.program.load(BPF_B, WORD, (NEXT, protocol_at));
+            program.unless((WORD, BPF_JNE, Number(libc::IPPROTO_TCP)), |program| {
+                program.load(BPF_B, WORD, (NEXT, len as i16 + 12)).compute(BPF_RSH, WORD, Number(2));
+                program.compute(BPF_AND, WORD, Number(60)).compute(BPF_ADD, KEPT, In(WORD));
+                program.compute(BPF_ADD, KEPT, Number(len)).jump_if((WORD, BPF_JGT, Number(19)), self.done);
+                program.jump(self.unusual)
+            });
+            skip(load_end(program, LIMIT, label == v6), len).jump(payload);
+        }
+    }
+
+    /// It goes on only for another protocol.
+    fn udp(&mut self, ports: &Map, ethernet: Label, guessed: Label) {
+        let [unknown, vxlan, gtp_u, other_protocol] = self.program.labels();
+        self.program.jump_if((WORD, BPF_JEQ, Number(libc::IPPROTO_ESP)), unknown);
+        self.program.jump_if((WORD, BPF_JNE, Number(libc::IPPROTO_UDP)), other_protocol);
+        for (meaning, at) in [(OTHER, 0), (WORD, 2)] {
+            self.program.load_be16(meaning, (NEXT, at)).compute(BPF_AND, meaning, Number(0xffff));
+            self.program.set_address(RESULT, ports, 0).compute(BPF_ADD, RESULT, In(meaning));
+            self.program.load(BPF_B, meaning, (RESULT, 0));
+        }
+        self.program.compute(BPF_RSH, OTHER, Number(4)).compute(BPF_AND, WORD, Number(15));
+        self.program.compute(BPF_OR, WORD, In(OTHER));
+        for (meaning, label) in [(GTP_U, gtp_u), (VXLAN, vxlan), (0, unknown)] {
+            self.program.jump_if((WORD, BPF_JEQ, Number(meaning.into())), label);
+        }
+        self.program.jump_if((WORD, BPF_JNE, Number(QUIC.into())), self.unusual);
+        self.program.compute(BPF_ADD, KEPT, Number(20)).jump(self.done);
+        self.program.place(unknown).compute(BPF_ADD, KEPT, Number(UNKNOWN_BYTES)).jump(self.done);
+
+        self.program.place(vxlan);
+        self.expect(8, 0x0c00, 0x0800);
+        skip(self.program, 16).jump(ethernet);
+
+        // User data, without optional fields, with them, or with 5G's one extension of a word.
+        self.program.place(gtp_u);
+        self.need(24);
+        self.expect(8, 0xf0ff, 0x30ff);
+        self.program.load(BPF_B, WORD, (NEXT, 8));
+        self.program.unless((WORD, BPF_JSET, Number(7)), |program| skip(program, 16).jump(guessed));
+        self.program.unless((WORD, BPF_JSET, Number(4)), |program| skip(program, 20).jump(guessed));
+        self.program.load(BPF_B, WORD, (NEXT, 19)).jump_if((WORD, BPF_JEQ, Number(0)), self.unusual);
+        self.expect(20, 0xff00, 0x0100);
+        self.expect(22, 0x00ff, 0);
+        skip(self.program, 24).jump(guessed).place(other_protocol);
+    }
+
+    /// Types II and III in GRE with a sequence number, and type I where it cannot pass for one of those.
+    fn erspan(&mut self, ethernet: Label) {
+        const SEQUENCE: u16 = 0x1000;
+        let [numbered, third] = self.program.labels();
+        self.program.jump_if((WORD, BPF_JNE, Number(libc::IPPROTO_GRE)), self.unusual);
+        self.need(20).load(BPF_H, WORD, (NEXT, 0)).jump_if((WORD, BPF_JEQ, be16(SEQUENCE)), numbered);
+        self.expect(0, !0, 0);
+        self.expect(2, !0, ERSPAN_I_OR_II);
+        self.program.load(BPF_B, WORD, (NEXT, 4)).compute(BPF_RSH, WORD, Number(4));
+        for version in [1, 2] {
+            self.program.jump_if((WORD, BPF_JEQ, Number(version)), self.unusual);
+        }
+        skip(self.program, 4).jump(ethernet);
+
+        self.program.place(numbered).load(BPF_H, WORD, (NEXT, 2));
+        self.program.jump_if((WORD, BPF_JEQ, be16(ERSPAN_III)), third);
+        self.expect(2, !0, ERSPAN_I_OR_II);
+        self.expect(8, 0xf000, 0x1000);
+        skip(self.program, 16).jump(ethernet).place(third);
+        self.expect(8, 0xf000, 0x2000);
+        self.expect(18, 0x7c00, 0);
+        self.program.load(BPF_B, WORD, (NEXT, 19));
+        self.program.unless((WORD, BPF_JSET, Number(1)), |program| skip(program, 20).jump(ethernet));
+        skip(self.program, 28).jump(ethernet);
+    }
+}
+
+fn skip(program: &mut Program, bytes: i32) -> &mut Program {
+    program.compute(BPF_ADD, NEXT, Number(bytes)).compute(BPF_ADD, KEPT, Number(bytes))
+}
+
+/// Where the IP header at `NEXT` says that its packet ends.
+fn load_end(program: &mut Program, to: Register, is_v6: bool) -> &mut Program {
+    let (at, uncounted) = if is_v6 { (4, 40) } else { (2, 0) };
+    program.load_be16(to, (NEXT, at)).compute(BPF_ADD, to, In(KEPT)).compute(BPF_ADD, to, Number(uncounted))
+}
