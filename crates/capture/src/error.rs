@@ -40,9 +40,8 @@ pub enum CaptureFault {
          CAP_NET_ADMIN; add that, or capture the card itself"
     )]
     HiddenParent,
-    #[cfg(target_os = "linux")]
     #[error("cannot capture through XDP: {0}")]
-    NoXdp(crate::NoXdp),
+    NoXdp(String),
     #[error("the interface is down; bring it up with `ip link set`")]
     InterfaceDown,
     #[error("the interface is in monitor mode, and its link type (802.11) is not supported")]

@@ -12,6 +12,7 @@ use crosstap_protocol::clock::describe_time_ahead;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use super::Slicing;
+use super::capture_way::{WayReport, is_time_for_xdp};
 use super::crew::Crew;
 use super::holdback::Holdback;
 use crate::shared::{Delivery, SharedTap};
@@ -267,7 +268,9 @@ pub fn capture(
     let (mut was_up, mut had_lro, mut closing) = (true, false, None);
     let mut next_round = None;
     let mut awaits_seam = true;
-    let mut rounds = || loop {
+    let mut way = WayReport::default();
+    let rounds = || loop {
+        way.update(name, options.path, &interface, shared);
         awaits_seam = awaits_seam && shared.state.lock().buffer.awaits_seam();
         if let Err(error) = interface.set_bounds_stamps(awaits_seam) {
             tracing::warn!(tap = shared.name, "{name}: {error}; an upgrade may be a gap");
@@ -300,6 +303,13 @@ pub fn capture(
             return Ok(());
         }
         if is_set_back {
+            interface = Interface::open(name, options)?;
+            feed.handle_loss(interface.started());
+        } else if !awaits_seam && is_time_for_xdp(options.path, &interface, &round) {
+            if let Some(Ok(last)) = next_round.take() {
+                feed.handle_round(&last, None);
+            }
+            drop((round, interface));
             interface = Interface::open(name, options)?;
             feed.handle_loss(interface.started());
         }

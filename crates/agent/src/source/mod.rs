@@ -1,6 +1,7 @@
 //! Where a tap's frames come from.
 
 mod batch_stock;
+mod capture_way;
 mod crew;
 mod holdback;
 mod limit;

@@ -7,6 +7,7 @@ use std::io;
 
 use libc::c_int;
 
+use super::clock::wall_clock_ns;
 use super::filter;
 use super::socket::Socket;
 
@@ -48,7 +49,7 @@ impl Handlers {
             socket.set_filter(filter::NOTHING)?;
             socket.bind(index, *protocol)?;
             self.sockets.push(socket);
-            *from_ns = super::wall_clock_ns();
+            *from_ns = wall_clock_ns();
         }
         Ok(())
     }

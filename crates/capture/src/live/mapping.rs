@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 
 use crosstap_packet::{CACHE_LINE_BYTES, prefetch};
 
-pub(super) struct Mapping {
+pub struct Mapping {
     pub start: *mut u8,
     len: usize,
 }

@@ -4,6 +4,7 @@
 
 mod below;
 mod bpf;
+mod clock;
 mod filter;
 mod handlers;
 mod host_addresses;
@@ -27,12 +28,13 @@ mod xdp;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use crosstap_packet::{Frame, link_type};
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::below::{Below, unless_removed};
+use self::clock::{IN_FLIGHT_NS, wall_clock_ns};
 use self::handlers::Handlers;
 pub use self::host_addresses::HostAddresses;
 pub use self::job::PollJob;
@@ -56,8 +58,6 @@ use crate::{CaptureError, CaptureFault};
 
 /// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a slot.
 const ROUND: Duration = Duration::from_millis(5);
-/// How long a frame may take from its timestamp to its ring, and still be put in order.
-const IN_FLIGHT_NS: u64 = 20_000_000;
 /// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
 const CARD_COUNTER_DELAY: Micros = Micros::from_millis(2_500);
 /// Beside XDP, the ring for what the host sends is so many times smaller than the pool.
@@ -105,6 +105,8 @@ pub struct Interface {
     /// Whether the agents that were there at the start stamp frames in XDP, and so earlier than these rings.
     is_beside_xdp: bool,
     bounds_stamps: bool,
+    /// Whether no other capture ran at the last round.
+    is_alone: bool,
     /// How many frames a veth's other end has failed to send. With XDP, only that end counts a full queue.
     peer_unsent: Option<u64>,
     links: Links,
@@ -157,7 +159,7 @@ impl Interface {
         let link_type = if is_ethernet { link_type::ETHERNET } else { link_type::RAW };
         let xdp = match path::start_xdp(options.path, &mut links, &link, options.buffer_bytes) {
             Err(why) if options.path == CapturePath::Xdp && !why.may_pass() => {
-                return Err(CaptureFault::NoXdp(why));
+                return Err(CaptureFault::NoXdp(why.to_string()));
             }
             xdp => xdp,
         };
@@ -207,6 +209,7 @@ impl Interface {
             xdp_program: link.xdp_program,
             is_beside_xdp,
             bounds_stamps: false,
+            is_alone: false,
             peer_unsent,
             links,
             counters: link.counters,
@@ -242,6 +245,12 @@ impl Interface {
     /// Whether XDP lets all frames go up the host's stack, since something else wants them.
     pub fn is_shared(&self) -> bool {
         self.xdp.as_ref().is_ok_and(Xdp::is_shared)
+    }
+
+    /// Whether the capture that kept this one from XDP has gone. An interface that is opened once this one is closed
+    /// then gets XDP, and the time between is a gap.
+    pub fn could_take_xdp(&self) -> bool {
+        self.is_alone && self.xdp_program.is_none() && self.why_no_xdp().is_some_and(NoXdp::may_pass)
     }
 
     /// How long after a loss the interface may report it.
@@ -364,6 +373,7 @@ impl Interface {
             return Ok((dropped, false));
         };
         unless_removed(self.handlers.bind(self.index))?;
+        self.is_alone = link.captures == 1;
         let below = self.below.read(&mut self.links, &link)?;
         // A driver may reset its counters, which comes with an outage.
         let (before, now) = (std::mem::replace(&mut self.counters, link.counters), link.counters);
@@ -438,9 +448,4 @@ impl Interface {
 
 fn denied_as(fault: CaptureFault) -> impl FnOnce(io::Error) -> CaptureFault {
     |error| if error.kind() == io::ErrorKind::PermissionDenied { fault } else { error.into() }
-}
-
-/// The clock that the kernel stamps frames with.
-fn wall_clock_ns() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
 }

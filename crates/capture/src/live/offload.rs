@@ -15,6 +15,7 @@ use super::bpf::Operand::{In, Number};
 use super::bpf::{
     ARGUMENTS, BPF_DW, BPF_JLE, BPF_JNE, FRAME, Program, RESULT, Register, RingBuffer, STACK, helper,
 };
+use super::clock::IN_FLIGHT_NS;
 use super::filter::{OTHER_BYTES, PLAIN_TCP_BYTES};
 
 /// What is kept of a merged frame that is plain TCP, and of another. A shorter one loses its last byte or two.
@@ -60,7 +61,7 @@ impl SegmentSizes {
         });
         if is_turning {
             // A frame without a timestamp gets one after its note.
-            self.older_until_ns = now_ns() + super::IN_FLIGHT_NS;
+            self.older_until_ns = now_ns() + IN_FLIGHT_NS;
         }
     }
 

@@ -55,7 +55,7 @@ pub enum NoXdp {
 
 impl NoXdp {
     /// Whether the cause ends with another capture.
-    pub fn may_pass(&self) -> bool {
+    pub(super) fn may_pass(&self) -> bool {
         matches!(self, NoXdp::OtherCapture | NoXdp::OtherAgent)
     }
 }

@@ -5,11 +5,11 @@ use std::num::NonZeroU16;
 use crosstap_packet::{Frame, FrameNotes, Parsed, Parser, Skip, Wrapping};
 use crosstap_timing::CaptureTime;
 
+use super::clock::wall_clock_ns;
 use super::handlers::Handlers;
 use super::job::PollJob;
 use super::merge::RingQueue;
 use super::round::WaitingFrame;
-use super::wall_clock_ns;
 
 /// A frame that is stamped this far ahead of the clock was stamped before the clock was set back.
 const FUTURE_NS: u64 = 1_000_000_000;

@@ -197,7 +197,7 @@ fn frames_read_and_dropped_are_those_sent_when_several_cpus_overflow_the_pool_ag
         return;
     }
     let wire = raw_pair();
-    let mut interface = Interface::open("b", InterfaceOptions { buffer_bytes: 1 << 20, ..XDP }).unwrap();
+    let mut interface = Interface::open("b", InterfaceOptions { buffer_bytes: 4 << 20, ..XDP }).unwrap();
     // So many that they overflow even the pool of a host with hundreds of CPUs.
     let long = frame(&[0x88, 0xb5], 1000);
     let send = |count| (0..count).for_each(|_| _ = (&wire).write(&long));

@@ -1,11 +1,12 @@
 //! `crosstap status`: the cluster as its leader sees it.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
 use crosstap_net::{AdminClient, Identity};
 use crosstap_protocol::clock::describe_time_ahead;
-use crosstap_protocol::messages::LongStep;
+use crosstap_protocol::messages::{CaptureWay, LongStep};
 use crosstap_protocol::status::{
     Abandoned, Membership, NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus,
 };
@@ -39,7 +40,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let columns = "node site address role state shards half_open established dormant tables budget busy";
     print_table(&mut out, columns, status.nodes.iter().map(|node| node_row(node, &status)))?;
     let columns = "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops \
-                   clock_us clock_error_us";
+                   clock_us clock_error_us capture";
     Ok(print_table(&mut out, columns, status.taps.iter().map(tap_row))?)
 }
 
@@ -137,6 +138,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     )?;
     print_taps("spool full", TapStatus::has_full_spool, "packets that are not counted are lost")?;
     print_tunnels(out, &status.taps)?;
+    print_capture_ways(out, &status.taps)?;
     if status.pieces_short_of_copies > 0 {
         writeln!(
             out,
@@ -227,6 +229,22 @@ fn print_tunnels(out: &mut impl Write, taps: &[TapStatus]) -> io::Result<()> {
     Ok(())
 }
 
+fn capture_way(tap: &TapStatus) -> Option<&CaptureWay> {
+    tap.books.as_ref().filter(|_| tap.state != TapState::Retired)?.capture.as_ref()
+}
+
+/// Says which taps capture their interfaces in which way, and why.
+fn print_capture_ways(out: &mut impl Write, taps: &[TapStatus]) -> io::Result<()> {
+    let mut ways = BTreeMap::<_, Vec<_>>::new();
+    for (way, tap) in taps.iter().filter_map(|tap| Some((capture_way(tap)?, tap))) {
+        ways.entry(way).or_default().push(tap.name.as_str());
+    }
+    for (CaptureWay { path, reason }, names) in ways {
+        writeln!(out, "capture    {path} at {}: {reason}", crosstap_config::some_of(&names))?;
+    }
+    Ok(())
+}
+
 fn print_stopped(out: &mut impl Write, shards: &[StoppedShard]) -> io::Result<()> {
     let Some(first) = shards.iter().min_by_key(|stop| stop.since) else { return Ok(()) };
     let list = |frozen_only: bool| {
@@ -296,6 +314,7 @@ fn tap_row(tap: &TapStatus) -> Vec<Value> {
     row.extend(counters.into_iter().map(number));
     row.push(tap.clock_offset.map_or(Value::Null, |offset| Value::Number(offset.ahead.as_micros())));
     row.push(number(tap.clock_offset.and_then(|offset| offset.error).map(|error| error.as_micros())));
+    row.push(capture_way(tap).map_or(Value::Null, |way| text(&way.path)));
     row
 }
 

@@ -10,6 +10,15 @@ use crate::live::{IDLE_TIMEOUT, enter_namespace, far_listener, wait_past_lead_in
 
 #[test]
 fn successors_replace_an_agent_with_no_gap_and_tell_systemd_first() {
+    replace_twice("rings");
+}
+
+#[test]
+fn successors_replace_an_agent_with_no_gap_also_through_xdp() {
+    replace_twice("xdp");
+}
+
+fn replace_twice(path: &str) {
     if !enter_namespace() {
         return;
     }
@@ -21,7 +30,7 @@ fn successors_replace_an_agent_with_no_gap_and_tell_systemd_first() {
     let start = |rig: &Rig| {
         let mut command =
             rig.command("tap --name out --interface out --ring-size 64MiB --spool spool --take-over");
-        Job::start(command.env("NOTIFY_SOCKET", &socket))
+        Job::start(command.args(["--capture", path]).env("NOTIFY_SOCKET", &socket))
     };
     let assert_is_main = |agent: &mut Job| {
         let mut message = [0; 64];

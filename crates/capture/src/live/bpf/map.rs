@@ -46,7 +46,7 @@ impl Map {
         Map::new(RINGBUF, 0, 0, bytes, 0)
     }
 
-    pub(in crate::live) fn mapped(&self, bytes: usize) -> io::Result<Mapping> {
+    pub fn mapped(&self, bytes: usize) -> io::Result<Mapping> {
         Mapping::new(self.0.as_raw_fd(), 0, bytes, libc::PROT_READ | libc::PROT_WRITE)
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use crosstap_packet::UdpTunnel;
 use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_LSH, BPF_OR, BPF_W, BPF_XOR};
 
-use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16};
+use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16, load_bounds};
 use crate::live::bpf::Operand::{In, Number};
 use crate::live::bpf::{ARGUMENTS, BPF_DW, BPF_JNE, FRAME, Label, Map, Program, RESULT, Register, helper};
 use crate::live::mapping::Mapping;
@@ -155,11 +155,6 @@ impl Board {
         self.hand_on(program.place(decided).store(BPF_H, (desk, NOTES), In(notes)), desk, 0);
         program
     }
-}
-
-/// Points to the start and the end of the frame's first buffer.
-pub fn load_bounds(program: &mut Program, [data, end]: [Register; 2]) -> &mut Program {
-    program.load(BPF_W, data, (FRAME, 0)).load(BPF_W, end, (FRAME, 4))
 }
 
 /// Compares the bytes at two places, in pieces of these widths.

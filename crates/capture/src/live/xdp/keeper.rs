@@ -14,8 +14,9 @@ use libc::c_int;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::gate::SEATS;
+use super::port::Port;
 use super::seat::Seat;
-use super::{Port, stamp_clock_ns};
+use crate::live::clock::stamp_clock_ns;
 use crate::live::host_addresses::ip_addresses_behind;
 use crate::live::link::{LinkChanges, LinkId, Links};
 

@@ -5,11 +5,10 @@
 //! length of a header has its own branch.
 
 use crosstap_packet::{BEFORE_IP, UdpTunnel};
-use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_OR, BPF_RSH, BPF_SUB};
+use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_OR, BPF_RSH, BPF_SUB, BPF_W};
 
-use super::gate::load_bounds;
 use crate::live::bpf::Operand::{self, In, Number};
-use crate::live::bpf::{ARGUMENTS, BPF_JNE, Label, Map, Program, RESULT, Register};
+use crate::live::bpf::{ARGUMENTS, BPF_JNE, FRAME, Label, Map, Program, RESULT, Register};
 use crate::live::filter::OTHER_BYTES;
 
 pub const ERSPAN_I_OR_II: u16 = 0x88be;
@@ -43,6 +42,11 @@ pub const LIMIT: Register = Register(8);
 /// What two bytes in the network's order are loaded as.
 pub fn be16(number: u16) -> Operand {
     Number(number.to_be().into())
+}
+
+/// Points to the start and the end of the frame's first buffer.
+pub fn load_bounds(program: &mut Program, [data, end]: [Register; 2]) -> &mut Program {
+    program.load(BPF_W, data, (FRAME, 0)).load(BPF_W, end, (FRAME, 4))
 }
 
 /// A byte for each UDP port.

@@ -4,9 +4,9 @@
 
 use libc::{BPF_ADD, BPF_AND, BPF_H, BPF_JEQ, BPF_JGT, BPF_LSH, BPF_OR, BPF_SUB, BPF_W};
 
-use super::gate::{self, Board, load_bounds};
+use super::gate::{self, Board};
 use super::lane::{CHUNK_BYTES, ENTRY_BYTES, FIRST_ENTRY, LANES, NOTES_SHIFT, Pool, entry, state};
-use super::measure::{KEPT, LIMIT, measure};
+use super::measure::{KEPT, LIMIT, load_bounds, measure};
 use crate::live::bpf::Operand::{In, Number};
 use crate::live::bpf::{
     ARGUMENTS, BPF_DW, BPF_JLE, BPF_JLT, BPF_JNE, FRAME, Label, Program, RESULT, Register, helper,

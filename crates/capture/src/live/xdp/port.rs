@@ -1,0 +1,48 @@
+//! What all agents of a port hold together.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use libc::c_int;
+
+use super::gate::Board;
+use super::seat::{self, SHARED};
+use crate::live::bpf::{self, Map};
+use crate::live::socket::Socket;
+
+pub struct Port {
+    pub board: Board,
+    attachment: OwnedFd,
+    /// A packet socket that gets no frames, and keeps the port in promiscuous mode.
+    promiscuity: OwnedFd,
+    pub cpus: usize,
+}
+
+impl Port {
+    /// Attaches a new gate. A card then restarts its queues.
+    pub fn open(index: c_int) -> io::Result<Port> {
+        let (cpus, socket) = (possible_cpus()?, Socket::new(true)?);
+        let board = Board::new(cpus)?;
+        let attachment = bpf::attach_xdp(&board.gate().load_as_xdp()?, index)?;
+        socket.set_promiscuous(index)?;
+        Ok(Port { board, attachment, promiscuity: socket.into(), cpus })
+    }
+
+    /// That of the agents that are there. `None` if none of them answers.
+    pub fn join(index: c_int) -> io::Result<Option<Port>> {
+        let Some([board, recorders, attachment, promiscuity]) = seat::ask(index) else { return Ok(None) };
+        let cpus = possible_cpus()?;
+        Ok(Some(Port { board: Board::of(Map(board), Map(recorders), cpus)?, attachment, promiscuity, cpus }))
+    }
+
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; SHARED] {
+        [&self.board.map.0, &self.board.recorders.0, &self.attachment, &self.promiscuity].map(AsFd::as_fd)
+    }
+}
+
+/// One more than the highest number that a CPU may ever have.
+fn possible_cpus() -> io::Result<usize> {
+    let list = std::fs::read_to_string("/sys/devices/system/cpu/possible")?;
+    let last = list.trim().rsplit(['-', ',']).next().unwrap_or_default();
+    last.parse().map(|last: usize| last + 1).map_err(io::Error::other)
+}
