@@ -45,6 +45,19 @@ The first version was wrong in ways that a tester, a model, showed within half a
 
 Subtracting the earlier share of one-way connections was not built. With small samples it would miss real failures, so that share only clears a tap whose two-way connections have all ended whole.
 
+## A part of a tap
+That rule needs connections that the tap shows both ways, and judged the tap as a whole. An independent check by a model objected: under asymmetric routing there are hardly any. Losing one side of such a link left 1,464 of 6,000 records whole and wrong.
+
+| Option | Verdict |
+|---|---|
+| A side's darkness is a gap at once | Every change of route on one side, and every server that is shut down, would mark a tap for good. Reasoned |
+| Tag each packet with its side | Some instructions for every packet, in the parser and the sorter. Reasoned |
+| The tap names connections that were in flight | Each node would get a handful, and short connections give none. Reasoned |
+| **The rule for darkness judges a sample of each side, and the nodes compare connections before and after** | The sample is about 200 packets a second at any rate. Each mirror already had its own count of both ways, which nothing read |
+
+A fixed share cannot judge a part, since one mirror in ten is less than the connections that always lack a direction. A side that loses only acknowledgements leaves no bytes missing, so a sender that goes on unanswered counts too.
+The connections from before are gone when a shard moves, so the shard's own gap carries the finding, and a new agent inherits the lost parts.
+
 ## Cost
 `tap_speed` on an AMD EPYC with no steal time, three alternating runs each of a2bd5dce and 0f944a8d. Medians and worst runs, in ns a packet:
 
@@ -60,7 +73,7 @@ The rules were not timed apart, nor from other changes between those commits. Tu
 
 ## What is left
 - TCP that goes on without a silence of 1 s is taken for mirrored, however thin. A route change that leaves one connection has the same frames.
-- A loss of one direction is missed if it lasts under 2 to 4 s, or if the tap shows fewer than five connections both ways among the 256 that it samples.
+- A loss of one direction is missed if it lasts under 2 to 4 s. A side that was never busy is not watched, and a new agent does not know the parts that were still whole.
 - Bursts after a busy start have a gap for their first two pauses, unless routers' frames fill them.
 - Each node counts by itself, so on a light tap one may mark what another does not.
 - A cluster finds a lost direction some seconds late, and readers join those seconds as a whole gap. So records near its start also have `tap_gap`, and reports leave the tap's own out.

@@ -26,6 +26,8 @@ pub trait Inspector {
     fn wants(&self, key: &FlowKey) -> bool;
     /// `name` tells the connection from all others that are open. The ending is `Idle` unless it was seen to end.
     fn take(&mut self, name: (FlowKey, u8), record: Record);
+    /// Comes before `take`, for a connection that has all its state.
+    fn look_at(&mut self, _: &Connection) {}
 }
 
 /// How far a scan has got. The default is its start.
@@ -97,6 +99,7 @@ impl<I: Inspector> ScanPortion<'_, I> {
             {
                 record.ending = Ending::Idle;
             }
+            entry.conn.connection().into_iter().for_each(|connection| self.inspector.look_at(connection));
             self.inspector.take((key, entry.sibling_id), record);
         }
     }

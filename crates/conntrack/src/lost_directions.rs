@@ -10,8 +10,10 @@ use std::ops::Range;
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::{Direction, Ending, Path, Record};
 use crosstap_slice::LostDirection;
+use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
+use crate::lost_parts::{PartCount, PartHistory};
 use crate::{Inspector, ScanCursor, Tracker};
 
 /// The loss began within this time of its span's start. The count is of the connections that have had a packet since.
@@ -19,6 +21,8 @@ const ONSET: Micros = Micros::from_secs(2);
 const FIRST_COUNT: Micros = SECOND;
 /// A shard counts about so many at most.
 const PLENTY: u32 = 64;
+/// For a part of a tap, it looks at a sample of about so many of all its connections.
+const PART_SAMPLE: u64 = 8192;
 /// The share that lacks a direction is sure if so many do, or were allowed to. A few will do for a gap after a wait.
 const SURE: u32 = 8;
 const FEW: u32 = 3;
@@ -43,6 +47,16 @@ pub struct Question {
     since: CaptureTime,
     /// Only those count that have had a packet from this time on.
     from: CaptureTime,
+    part: Option<PartQuestion>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct PartQuestion {
+    /// The part may be whole again from this time on.
+    until: CaptureTime,
+    /// In the first count: a gap of the tap in this time goes on. Either the part has not come back with the rest of
+    /// a dark tap, or the loss is old, and another node has judged it.
+    earlier_gap: Option<[CaptureTime; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,11 +71,13 @@ pub struct Whereabouts {
     /// Those that it showed one way before the loss.
     earlier_elsewhere: u32,
     earlier_nowhere: u32,
+    part: PartCount,
 }
 
 struct Inquiry {
     span: Range<CaptureTime>,
-    both_ways_percent: u32,
+    both_ways_percent: Option<u8>,
+    part: PartHistory,
     /// `None` once the direction has shown elsewhere, or was not lost.
     count: Option<Count>,
     gap: Option<Gap>,
@@ -71,6 +87,14 @@ struct Count {
     from: CaptureTime,
     due: CaptureTime,
     answers: BTreeMap<u16, Whereabouts>,
+}
+
+/// What a count says of the direction.
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    Found,
+    Lost,
+    Unsure,
 }
 
 struct Gap {
@@ -85,10 +109,15 @@ impl LostDirections {
     /// `heard_at` is the capture time of the packets that it came with.
     pub fn handle_loss(&mut self, tap: TapId, lost: &LostDirection, heard_at: CaptureTime) {
         let start = lost.span.start.max(heard_at.saturating_sub(REACH));
+        let (from, due) = match lost.both_ways_percent {
+            Some(_) => (ONSET, ONSET + FIRST_COUNT),
+            None => (Micros::ZERO, LostDirection::TOLD_WITHIN),
+        };
         let inquiry = self.0.entry((tap, lost.span.start)).or_insert(Inquiry {
             span: start..start,
-            both_ways_percent: lost.both_ways_percent.into(),
-            count: Some(Count::new(start.saturating_add(ONSET), start.saturating_add(ONSET + FIRST_COUNT))),
+            both_ways_percent: lost.both_ways_percent,
+            part: PartHistory::default(),
+            count: Some(Count::new(start.saturating_add(from), start.saturating_add(due))),
             gap: None,
         });
         inquiry.span.end = inquiry.span.end.max(lost.span.end);
@@ -102,10 +131,19 @@ impl LostDirections {
     pub fn questions(&self, shard: u16, position: CaptureTime) -> Vec<Question> {
         let ask = |(&(tap, since), inquiry): (&_, &Inquiry)| {
             let count = inquiry.next_count()?;
+            let earlier = match position.saturating_since(since) > PATIENCE {
+                true => [position - PATIENCE, position],
+                false => [since, since + MICROSECOND],
+            };
+            let part = PartQuestion {
+                until: inquiry.span.end.min(position),
+                earlier_gap: inquiry.part.is_new().then_some(earlier),
+            };
             (count.due <= position && !count.answers.contains_key(&shard)).then_some(Question {
                 tap,
                 since,
                 from: count.from,
+                part: inquiry.both_ways_percent.is_none().then_some(part),
             })
         };
         self.0.iter().filter_map(ask).collect()
@@ -121,31 +159,34 @@ impl LostDirections {
         let Some(inquiry) = self.0.get_mut(&(question.tap, question.since)) else { return };
         let Some(count) = inquiry.count.as_mut().filter(|count| count.from == question.from) else { return };
         count.answers.insert(shard, answer);
-        let sum = |part: fn(&Whereabouts) -> u32| count.answers.values().map(part).sum::<u32>();
-        // A return after a short loss must not make up for it.
-        let here = if inquiry.gap.is_some() { sum(|answer| answer.here) } else { 0 };
-        let nowhere = sum(|answer| answer.nowhere);
-        let all = nowhere + here + sum(|answer| answer.elsewhere);
-        // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
-        let allowed = all * (inquiry.both_ways_percent / 2).clamp(1, MOST_LACKING_PERCENT) / 100;
-        if count.answers.len() < shards && allowed < 4 * SURE {
-            return;
-        }
         let age = position.saturating_since(inquiry.span.start);
-        let is_found = nowhere <= allowed && allowed >= SURE;
-        let is_lost = nowhere > allowed && (nowhere >= SURE || (age >= PATIENCE && nowhere >= FEW.min(all)));
-        // Two-way traffic may simply be over, and leave those that always lacked a direction.
-        let earlier_nowhere = sum(|answer| answer.earlier_nowhere);
-        let earlier = earlier_nowhere + sum(|answer| answer.earlier_elsewhere);
-        let is_as_before = sum(|answer| answer.broken) == 0
-            && sum(|answer| answer.ended) >= FEW
-            && earlier_nowhere >= SURE
-            && 2 * u64::from(nowhere) * u64::from(earlier) <= 3 * u64::from(earlier_nowhere) * u64::from(all);
+        let (is_complete, has_gap) = (count.answers.len() >= shards, inquiry.gap.is_some());
+        let finding = match inquiry.both_ways_percent {
+            Some(percent) => count.finding(percent.into(), age, is_complete, has_gap),
+            None if !is_complete => None,
+            None => {
+                let mut sum = PartCount::default();
+                count.answers.values().for_each(|answer| sum += answer.part);
+                let span = inquiry.span.end.min(position).saturating_since(count.from);
+                let is_lost = inquiry.part.is_lost(&sum, span, if age >= PATIENCE { FEW } else { SURE });
+                // The connections from before so old a loss are gone, so only the shards' own gaps can tell.
+                let is_stale = inquiry.span.start > question.since && sum.had_gap == 0;
+                Some(match has_gap {
+                    true if inquiry.part.is_found(&sum, SURE) => Finding::Found,
+                    false if is_lost && !is_stale => Finding::Lost,
+                    false if age >= PATIENCE => Finding::Found,
+                    _ if sum.is_plenty(PLENTY) && has_gap => Finding::Lost,
+                    _ => Finding::Unsure,
+                })
+            }
+        };
+        let Some(finding) = finding else { return };
+        let (is_found, is_lost) = (finding == Finding::Found, finding == Finding::Lost);
         // A count that decides nothing is repeated for a longer time. Its start tells each count's answers from the last's.
         let from = if is_found || is_lost { position } else { count.from + MICROSECOND };
         inquiry.count = Some(Count::new(from, position.saturating_add(age / 2)));
         match &mut inquiry.gap {
-            None if is_found || is_as_before => inquiry.count = None,
+            None if is_found => inquiry.count = None,
             None if is_lost => {
                 inquiry.gap = Some(Gap { until: CaptureTime::MAX, is_doubted: false, given: BTreeMap::new() })
             }
@@ -182,16 +223,95 @@ impl Count {
     fn new(from: CaptureTime, due: CaptureTime) -> Count {
         Count { from, due, answers: BTreeMap::new() }
     }
+
+    /// For a whole tap, which showed so many `percent` of its connections both ways. `None` while it needs more answers.
+    fn finding(&self, percent: u32, age: Micros, is_complete: bool, has_gap: bool) -> Option<Finding> {
+        let sum = |part: fn(&Whereabouts) -> u32| self.answers.values().map(part).sum::<u32>();
+        // A return after a short loss must not make up for it.
+        let here = if has_gap { sum(|answer| answer.here) } else { 0 };
+        let nowhere = sum(|answer| answer.nowhere);
+        let all = nowhere + here + sum(|answer| answer.elsewhere);
+        // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
+        let allowed = all * (percent / 2).clamp(1, MOST_LACKING_PERCENT) / 100;
+        if !is_complete && allowed < 4 * SURE {
+            return None;
+        }
+        // Two-way traffic may simply be over, and leave those that always lacked a direction.
+        let earlier_nowhere = sum(|answer| answer.earlier_nowhere);
+        let earlier = earlier_nowhere + sum(|answer| answer.earlier_elsewhere);
+        let is_as_before = sum(|answer| answer.broken) == 0
+            && sum(|answer| answer.ended) >= FEW
+            && earlier_nowhere >= SURE
+            && 2 * u64::from(nowhere) * u64::from(earlier) <= 3 * u64::from(earlier_nowhere) * u64::from(all);
+        let is_sure = nowhere >= SURE || (age >= PATIENCE && nowhere >= FEW.min(all));
+        Some(match () {
+            _ if (nowhere <= allowed && allowed >= SURE) || (is_as_before && !has_gap) => Finding::Found,
+            _ if nowhere > allowed && is_sure => Finding::Lost,
+            _ => Finding::Unsure,
+        })
+    }
 }
 
 impl Tracker {
     /// It reads the open connections until it has found plenty of the tap's.
     pub fn answer(&mut self, question: Question) -> (Question, Whereabouts) {
+        if let Some(part) = question.part {
+            return (
+                question,
+                Whereabouts { part: self.count_for(question, part), ..Whereabouts::default() },
+            );
+        }
         let (mut cursor, mut answer) = (ScanCursor::default(), Answer(question, Whereabouts::default()));
         while !self.inspect(&mut cursor, &mut answer)
             && answer.1.elsewhere + answer.1.nowhere + answer.1.here < PLENTY
         {}
         (question, answer.1)
+    }
+
+    fn count_for(&mut self, Question { tap, since, from, .. }: Question, part: PartQuestion) -> PartCount {
+        let mut answer = PartAnswer {
+            tap,
+            spans: [since..since.saturating_add(ONSET), from..part.until],
+            one_in: (self.stats().half_open + self.stats().established).div_ceil(PART_SAMPLE).max(1),
+            unanswered: None,
+            count: PartCount::default(),
+        };
+        let mut cursor = ScanCursor::default();
+        while !self.inspect(&mut cursor, &mut answer) {}
+        let had_gap = |[from, to]: [_; 2]| self.state.marks.is_missing(tap, from..to);
+        answer.count.had_gap = part.earlier_gap.is_some_and(had_gap).into();
+        answer.count
+    }
+}
+
+fn is_stray(record: &Record) -> bool {
+    record.path == Path::NoReply || record.c2s.packets + record.s2c.packets < 2
+}
+
+struct PartAnswer {
+    tap: TapId,
+    spans: [Range<CaptureTime>; 2],
+    one_in: u64,
+    /// Of the connection that is taken next.
+    unanswered: Option<u32>,
+    count: PartCount,
+}
+
+impl Inspector for PartAnswer {
+    fn wants(&self, key: &FlowKey) -> bool {
+        let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        key.as_bytes().iter().fold(0, mix) <= u64::MAX / self.one_in
+    }
+
+    fn look_at(&mut self, connection: &Connection) {
+        self.unanswered = connection.unanswered_bytes();
+    }
+
+    fn take(&mut self, _: (FlowKey, u8), record: Record) {
+        let unanswered = self.unanswered.take();
+        if !is_stray(&record) {
+            self.count.add(&record, unanswered, self.tap, self.spans.clone());
+        }
     }
 }
 
@@ -203,10 +323,9 @@ impl Inspector for Answer {
     }
 
     fn take(&mut self, _: (FlowKey, u8), record: Record) {
-        let (Answer(Question { tap, since, from }, found), Record { c2s, s2c, .. }) = (self, &record);
+        let (Answer(Question { tap, since, from, .. }, found), Record { c2s, s2c, .. }) = (self, &record);
         let is_here = |side: &Direction| side.taps.contains(tap);
-        let is_stray = record.path == Path::NoReply || c2s.packets + s2c.packets < 2;
-        if is_stray || !(is_here(c2s) || is_here(s2c)) {
+        if is_stray(&record) || !(is_here(c2s) || is_here(s2c)) {
             return;
         }
         // A tap in series with this one has always shown the lost direction. One that shares its packets may have all now.
@@ -246,7 +365,7 @@ mod tests {
         let mut inquiries = LostDirections::default();
         inquiries.handle_loss(
             7,
-            &LostDirection { span: LOST_AT..CaptureTime::MAX, both_ways_percent: 50 },
+            &LostDirection { span: LOST_AT..CaptureTime::MAX, both_ways_percent: Some(50) },
             LOST_AT,
         );
         (0..100).find_map(|second| {

@@ -146,6 +146,8 @@ impl<C: Cutter> FeedBuilder<C> {
             self.counters.packets += packets.len() as u64;
             if !packets.is_empty() {
                 self.sources.stations = stretch.stations;
+                let last = || (parsed.parcel.packet(packets.end - 1), stretch.last_packet, stretch.stations);
+                self.sources.sides.handle_packets(packets.len(), last);
                 self.batcher.open_step().accept_all(&parsed.parcel, packets, first..=stretch.last_packet);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crosstap_packet::{
-    BusiestTunnels, Erspan, Frame, FrameNotes, Parsed, Parser, Skip, SkipCounts, TrafficSource,
+    BusiestTunnels, Erspan, Frame, FrameNotes, Parsed, Parser, Skip, SkipCounts, Stations, TrafficSource,
     capture_hosts, tunnel_ends,
 };
 use crosstap_slice::{Batcher, Cutter, Fill, Grid, Sharding, Slack, WINDOW};
@@ -87,7 +87,7 @@ impl FeedBuilder {
 
     /// Whether any source's silence is darkness.
     pub fn is_owing(&mut self, now: CaptureTime) -> bool {
-        self.owing_sources(now).iter().any(|source| !matches!(source, TrafficSource::BothWays(_)))
+        self.owing_sources(now).iter().any(TrafficSource::has_frames)
     }
 
     /// Stops expecting the sources that are dark or drained at this time.
@@ -169,12 +169,16 @@ impl<C: Cutter> FeedBuilder<C> {
         let has_hosts = !capture_hosts().is_empty();
         loop {
             let (open, origin, places) = self.batcher.open_step().free_places();
+            let until_sample = self.sources.sides.until_sample();
+            let (is_sampled, room) = (until_sample <= places.len(), until_sample.min(places.len()));
+            let places = &mut places[..room];
             let is_plain = self.mirror_order.released().is_none();
             let routine = self.sources.routine().filter(|routine| is_plain && routine.last >= open.start);
             let Routine { last: mut last_time, pause, until } = routine.unwrap_or_default();
             let end = until.min(open.end);
             let (first, mut free, mut last_packet) = (last_time, &mut *places, None::<&[u8; 12]>);
             let interruption = loop {
+                let is_last = free.len() == 1;
                 let Some(out) = free.first_mut() else { break None };
                 let Some(frame) = frames.next() else { break Some(None) };
                 let is_routine = frame.time.wrapping_since(last_time) <= pause
@@ -186,6 +190,14 @@ impl<C: Cutter> FeedBuilder<C> {
                     Some((Ok(()), false)) => true,
                     Some((outcome, is_tunnelled)) => {
                         std::hint::cold_path();
+                        // Only a walk finds the addresses within a tunnel.
+                        let is_for_sides = match outcome {
+                            Ok(()) => is_sampled && is_last && self.sources.may_have_mirror_in_tunnels(),
+                            Err(_) => self.sources.sides.has_silent_side(),
+                        };
+                        if is_for_sides {
+                            break Some(Some(frame));
+                        }
                         let source = if is_tunnelled { TrafficSource::Tunnels } else { TrafficSource::Port };
                         self.sources.stations.note(last_packet.map_or(&[], |addresses| addresses));
                         self.sources.handle_frame(Frame { ..frame }, source, false, outcome.map(|()| &*out))
@@ -217,6 +229,8 @@ impl<C: Cutter> FeedBuilder<C> {
             }
             if let Some(last_packet) = last_packet {
                 self.counters.packets += taken as u64;
+                let stations = self.sources.stations;
+                self.sources.sides.handle_packets(taken, || (places[taken - 1], last_packet, stations));
                 self.batcher.open_step().accept_many(taken, last_packet);
             }
             self.declare_darkness();
@@ -291,6 +305,16 @@ impl<C: Cutter> FeedBuilder<C> {
             }
         }
         let vouches = self.sources.handle_frame(*frame, source, is_hosts, outcome.map(|()| &*packet));
+        if vouches {
+            let is_mirror = matches!(source, TrafficSource::Mirror { .. })
+                || (source == TrafficSource::Tunnels && self.sources.may_have_mirror_in_tunnels());
+            let stations = || if is_mirror { self.parser.way().inner_stations } else { Stations::of(frame) };
+            if outcome.is_ok() {
+                self.sources.sides.handle_packets(1, || (*packet, time, stations()));
+            } else if self.sources.sides.has_silent_side() {
+                self.sources.sides.handle_other_frame(time, stations());
+            }
+        }
         if let Some(number) = interface {
             let packet = outcome.ok().map(|()| &*packet);
             let is_hosts = source == TrafficSource::Host && !matches!(outcome, Err(Skip::Malformed));
@@ -347,9 +371,9 @@ impl<C: Cutter> FeedBuilder<C> {
     fn tell_lost_direction(&mut self, time: CaptureTime) {
         if time >= self.told_until {
             self.told_until = Grid::new(WINDOW).step_at(time).end;
-            let both_ways = self.sources.both_ways(self.batcher.open_step().sorter.activity());
-            let lost = both_ways.lost_until(self.told_until);
-            self.is_one_sided = lost.is_some();
+            let activity = self.batcher.open_step().sorter.activity();
+            let lost = self.sources.lost_directions(time..self.told_until, activity);
+            self.is_one_sided = !lost.is_empty();
             lost.into_iter().for_each(|lost| self.batcher.add_lost_direction(lost));
         }
     }

@@ -21,7 +21,7 @@ const ARRIVALS: usize = 16;
 const LASTING: Micros = Micros::from_secs(20);
 /// A source that owes TCP is dark if it shows no frame for this long. Its watermark waits for the answer, so this is
 /// as long as a drained link's control frames can be waited for.
-const DARK: Micros = Micros::from_secs(3);
+pub(crate) const DARK: Micros = Micros::from_secs(3);
 /// A shorter silence is darkness if TCP goes on after it, and it is `UNUSUAL` times as long as any pause.
 const SHORTEST_DARK: Micros = SECOND;
 const UNUSUAL: u64 = 10;

@@ -5,8 +5,10 @@ mod builder;
 mod darkness;
 mod destinations;
 mod guard;
+mod lost_parts;
 mod mirror_order;
 mod overlay;
+mod sides;
 mod sources;
 mod switch_clock;
 

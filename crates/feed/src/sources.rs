@@ -8,12 +8,14 @@ use std::ops::Range;
 
 use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource};
 use crosstap_slice::steady::PAUSE;
-use crosstap_slice::{Activity, BothWays};
+use crosstap_slice::{Activity, BothWays, LostDirection};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::PlainStretch;
 use super::destinations::Destinations;
-use crate::darkness::{Darkness, Routine, Verdict};
+use crate::darkness::{DARK, Darkness, Routine, Verdict};
+use crate::lost_parts::LostParts;
+use crate::sides::Sides;
 
 /// Each takes 8 KiB. Any further mirrors are watched only as a part of all tunnels.
 const MAX_MIRRORS: usize = 256;
@@ -31,6 +33,8 @@ pub(super) struct Sources {
     /// The sources that have had no packet since an unreadable frame, and until when their other frames show nothing.
     unreadable: BTreeMap<TrafficSource, CaptureTime>,
     destinations: Destinations,
+    pub sides: Sides,
+    lost_parts: LostParts,
     /// Those that owed TCP before the feed began.
     inherited: BTreeSet<TrafficSource>,
     /// When the sources other than the port were last looked at, and what they said.
@@ -52,6 +56,8 @@ impl Sources {
             tunnels_may_be_traffic: false,
             unreadable: BTreeMap::new(),
             destinations: Destinations::default(),
+            sides: Sides::new(),
+            lost_parts: LostParts::default(),
             inherited: BTreeSet::new(),
             review: (CaptureTime::ZERO, Verdict::SOUND),
             stations: Stations::default(),
@@ -284,6 +290,7 @@ impl Sources {
     pub fn owing(&mut self, now: CaptureTime, activity: &Activity) -> BTreeSet<TrafficSource> {
         let both_ways = &self.port_activity.as_deref().unwrap_or(activity).both_ways;
         let mut owing = BTreeSet::from_iter(both_ways.percent().map(TrafficSource::BothWays));
+        owing.extend(self.lost_parts.for_next_agent());
         for (source, darkness, activity) in self.all(activity) {
             owing.extend(darkness.owes(|| activity).then_some(source));
             owing.extend(darkness.verdict(now, || activity).is_dark.then_some(TrafficSource::Any));
@@ -318,6 +325,10 @@ impl Sources {
                     self.both_ways(activity).inherit(percent, began);
                     continue;
                 }
+                TrafficSource::LostPart { part, since } => {
+                    self.lost_parts.inherit(part, since);
+                    continue;
+                }
                 TrafficSource::Any if sources.len() > 1 => continue,
                 TrafficSource::Tunnel { .. } if self.destinations.are_several => continue,
                 TrafficSource::Port | TrafficSource::Any => &mut self.port,
@@ -328,15 +339,50 @@ impl Sources {
         }
     }
 
+    /// The directions that it lacks in the window from `now` on. Call it once in each window.
+    pub fn lost_directions(
+        &mut self,
+        window: Range<CaptureTime>,
+        activity: &mut Activity,
+    ) -> Vec<LostDirection> {
+        self.sides.review(window.start);
+        for (stations, lost_since, is_busy) in self.sides.all(window.start) {
+            self.lost_parts.handle_part(stations, lost_since, is_busy);
+        }
+        for (source, other) in &self.others {
+            if let TrafficSource::Mirror { .. } | TrafficSource::Tunnel { .. } | TrafficSource::Interface(_) =
+                source
+            {
+                let lost_since = other.1.both_ways.lost_until(window.end).map(|lost| lost.span.start);
+                self.lost_parts.handle_part(source, lost_since, other.1.both_ways.percent().is_some());
+            }
+        }
+        let whole = self.both_ways(activity).lost_until(window.end);
+        // A part that has gone with the whole tap's direction is no loss of its own.
+        let is_own =
+            |start: &CaptureTime| whole.as_ref().is_none_or(|whole| whole.span.start.abs_diff(*start) > DARK);
+        let parts = self.lost_parts.starts().filter(is_own);
+        let parts = parts.map(|start| LostDirection { span: start..window.end, both_ways_percent: None });
+        parts.chain(whole.clone()).collect()
+    }
+
+    /// Whether the tunnels that are not made for mirrors may bring one.
+    #[inline(always)]
+    pub fn may_have_mirror_in_tunnels(&self) -> bool {
+        self.destinations.may_be_one()
+    }
+
     /// The port's.
-    #[inline]
-    pub fn both_ways<'a>(&'a mut self, activity: &'a mut Activity) -> &'a mut BothWays {
+    fn both_ways<'a>(&'a mut self, activity: &'a mut Activity) -> &'a mut BothWays {
         &mut self.port_activity.as_deref_mut().unwrap_or(activity).both_ways
     }
 
     /// Takes the sources that are dark or drained at this time for ones that never were busy.
     pub fn forgive(&mut self, now: CaptureTime, activity: &mut Activity) {
         self.both_ways(activity).forgive();
+        self.others.values_mut().for_each(|other| other.1.both_ways.forgive());
+        self.sides.forgive();
+        self.lost_parts = LostParts::default();
         self.all(activity).for_each(|(_, darkness, activity)| darkness.forgive(now, activity));
     }
 

@@ -29,7 +29,7 @@ pub fn capture_hosts() -> &'static [[u8; 6]] {
 }
 
 /// The Ethernet addresses of a frame that held TCP.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Stations([[u8; 6]; 2]);
 
 impl Stations {
@@ -39,6 +39,27 @@ impl Stations {
         if let Some(&addresses) = data.as_chunks().0.first_chunk() {
             self.0 = addresses;
         }
+    }
+
+    /// Zeros if the frame is not Ethernet.
+    #[inline]
+    pub fn of(frame: &Frame) -> Stations {
+        let mut stations = Stations::default();
+        stations.note(if frame.link_type == link_type::ETHERNET { frame.data } else { &[] });
+        stations
+    }
+
+    pub fn sender(&self) -> [u8; 6] {
+        self.0[1]
+    }
+
+    pub fn reversed(self) -> Stations {
+        Stations([self.0[1], self.0[0]])
+    }
+
+    /// Whether they differ, and neither is a group's.
+    pub fn are_two(&self) -> bool {
+        self.0[0] != self.0[1] && self.0.iter().all(|address| address[0] & 1 == 0)
     }
 }
 

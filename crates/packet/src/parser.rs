@@ -163,6 +163,9 @@ impl Walk<'_> {
         let mut excess = 0;
         loop {
             self.count_header()?;
+            if layer == Layer::Ethernet && self.way.depth() == 1 {
+                self.way.inner_stations.note(rest.data);
+            }
             (layer, rest) = match layer.datagram(rest) {
                 None => layer.enter(rest).map_err(|skip| rest.blame(skip))?,
                 Some(datagram) => {

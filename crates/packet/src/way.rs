@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
 use crate::ip::Addresses;
@@ -42,6 +43,15 @@ pub enum TrafficSource {
     HostsTunnels,
     /// Both directions of the port's connections. It has shown them for so many in a hundred.
     BothWays(u8),
+    /// One direction of a mirror or a link, by a hash of its name. It has been missing since this time.
+    LostPart { part: u64, since: CaptureTime },
+}
+
+impl TrafficSource {
+    /// Whether a single frame can show that it works.
+    pub fn has_frames(&self) -> bool {
+        !matches!(self, TrafficSource::BothWays(_) | TrafficSource::LostPart { .. })
+    }
 }
 
 /// The parser's way through the last frame that it [walked](crate::Parser::walk_into).
@@ -50,6 +60,8 @@ pub struct Way {
     pub wrapping: Wrapping,
     /// The outermost tunnel's header, if that is read, and numbers or stamps its frames.
     pub erspan: Option<Erspan>,
+    /// Those of the Ethernet frame in the outermost tunnel, or zeros.
+    pub inner_stations: crate::Stations,
     /// The outer addresses of each tunnel, be it read or not.
     pub(crate) tunnels: Vec<Addresses>,
     /// Mobile IPv6 names another endpoint than the IP header does. That is believed as one more tunnel would be.
@@ -60,6 +72,7 @@ impl Way {
     #[inline(always)]
     pub(crate) fn clear(&mut self) {
         (self.wrapping, self.erspan, self.is_mobile) = (Wrapping::None, None, false);
+        self.inner_stations = Default::default();
         self.tunnels.clear();
     }
 

@@ -33,19 +33,22 @@ const BURSTS: u8 = 2;
 /// No direction has this hash, or hardly any.
 const DONE: u32 = 1;
 
-/// A time in which a tap showed no connection both ways, although it had before.
+/// A time in which a tap, or a part of it, lacked a direction that it had shown before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostDirection {
     pub span: Range<CaptureTime>,
-    /// Of its connections, before that time.
-    pub both_ways_percent: u8,
+    /// Of its connections, before that time. `None` if it is about a part: one mirror, or one side of a link.
+    pub both_ways_percent: Option<u8>,
 }
 
 impl LostDirection {
-    /// Adds it to a list, in which it may go on from the last.
+    /// A tap tells of a lost side so soon after its span's start.
+    pub const TOLD_WITHIN: Micros = Micros::from_secs(4);
+
+    /// Adds it to a list, in which it may go on from an earlier one.
     pub fn add_to(self, list: &mut Vec<LostDirection>) {
-        match list.last_mut().filter(|last| last.span.start == self.span.start) {
-            Some(last) => last.span.end = last.span.end.max(self.span.end),
+        match list.iter_mut().find(|known| known.span.start == self.span.start) {
+            Some(known) => known.span.end = known.span.end.max(self.span.end),
             None => list.push(self),
         }
     }
@@ -188,8 +191,8 @@ impl BothWays {
     /// The loss that goes on at this time.
     #[inline]
     pub fn lost_until(&self, until: CaptureTime) -> Option<LostDirection> {
-        let both_ways_percent = self.percent().filter(|_| self.missed >= MISSED)?;
-        Some(LostDirection { span: self.last_answered..until, both_ways_percent })
+        let percent = self.percent().filter(|_| self.missed >= MISSED)?;
+        Some(LostDirection { span: self.last_answered..until, both_ways_percent: Some(percent) })
     }
 
     /// The usual share of connections that show both ways, if there has been one.

@@ -226,40 +226,193 @@ fn two_way_traffic_that_ends_beside_one_way_traffic_is_no_gap_and_one_that_loses
     }
 }
 
-/// Asserts that a tap which shows only `kept` of its `frames` has no wrong record without a mark.
-#[track_caller]
-fn assert_loss_is_marked(kept: &[Frame], frames: &[Frame]) {
-    let [found, whole] = [kept, frames].map(|tap| run(&[tap]));
-    let unmarked = found.records.iter().filter(|record| record.partial_reasons.is_empty());
-    let wrong = unmarked.filter(|record| !whole.records.contains(record)).count();
-    assert!(wrong == 0, "the loss goes unnoticed in {wrong} records");
-}
-
-#[test]
-#[should_panic(expected = "the loss goes unnoticed")]
-fn a_direction_that_is_lost_for_a_second_is_a_gap() {
-    let [frames, ..] = loads();
-    let kept = lose(&frames, |frame| !frame.is_clients && changed_at_us(frame) < SECOND).0;
-    assert_loss_is_marked(&kept, &frames);
-}
-
-#[test]
-#[should_panic(expected = "the loss goes unnoticed")]
-fn a_tap_that_shows_few_connections_both_ways_has_a_gap_when_it_loses_a_direction() {
-    // Of one in fifty, the tap shows the replies too. For the others they pass no tap.
-    let one = |at: u16| {
-        let frames = download(20_000 + at, i64::from(at) * 20_000, 3, 1000);
-        if at.is_multiple_of(50) { frames } else { split(&frames).0 }
+/// Frames as a link shows them whose two routers' Ethernet addresses end in `link`.
+fn on_link(link: u8, frames: &[Frame], goes_up: impl Fn(&Frame) -> bool) -> Vec<Frame> {
+    let address = |mut frame: Frame| {
+        let mut ends = [[2, 0, 0, 0, 1, link], [2, 0, 0, 0, 2, link]];
+        ends.rotate_left(usize::from(goes_up(&frame)));
+        frame.data[..12].copy_from_slice(ends.as_flattened());
+        frame
     };
-    let frames = sorted(&[&Vec::from_iter((0..4000).flat_map(one))]);
-    assert_loss_is_marked(&lose(&frames, |frame| !frame.is_clients).0, &frames);
+    frames.iter().cloned().map(address).collect()
+}
+
+fn client_port(frame: &Frame) -> u16 {
+    let at = if frame.is_clients { 34 } else { 36 };
+    u16::from_be_bytes([frame.data[at], frame.data[at + 1]])
+}
+
+/// Asymmetric routes: the first link has the requests of the even client ports, and the replies of the odd ones.
+fn asymmetric(frames: &[Frame]) -> [Vec<Frame>; 2] {
+    let (first, second): (Vec<_>, Vec<_>) =
+        frames.iter().cloned().partition(|frame| frame.is_clients == client_port(frame).is_multiple_of(2));
+    [(1, first), (2, second)].map(|(link, frames)| on_link(link, &frames, |frame| frame.is_clients))
+}
+
+/// As [`loads`], with enough connections for a part of them to be busy.
+fn heavier_loads() -> [Vec<Frame>; 3] {
+    let load = |count: u16, every_us: i64, segments, segment_us| {
+        let one = |at: u16| download(20_000 + at, i64::from(at) * every_us, segments, segment_us);
+        sorted(&[&Vec::from_iter((0..count).flat_map(one))])
+    };
+    [load(6000, 13_000, 3, 1000), load(48, 1000, 800, 100_000), load(2000, 39_000, 8, 100_000)]
+}
+
+/// Asserts that the taps that show only `kept` of their `frames` have no wrong record without a mark.
+#[track_caller]
+fn assert_loss_is_marked(kept: &[&[Frame]], frames: &[&[Frame]]) {
+    assert_wrong_records_are_marked(&run(kept), &run(frames));
+}
+
+#[track_caller]
+fn assert_wrong_records_are_marked(found: &Run, whole: &Run) {
+    let whole = std::collections::HashSet::<_>::from_iter(&whole.records);
+    let unmarked = found.records.iter().filter(|record| record.partial_reasons.is_empty());
+    let wrong = Vec::from_iter(unmarked.filter(|record| !whole.contains(record)));
+    assert!(wrong.is_empty(), "the loss goes unnoticed in {} records, such as {:?}", wrong.len(), wrong[0]);
 }
 
 #[test]
-#[should_panic(expected = "the loss goes unnoticed")]
-fn a_mirror_that_loses_a_direction_is_a_gap_although_another_of_its_tap_shows_both_ways() {
+fn a_tap_that_shows_no_connection_both_ways_has_a_gap_when_it_loses_a_side_of_its_link() {
+    for frames in heavier_loads() {
+        let [first, second] = asymmetric(&frames);
+        for is_clients in [false, true] {
+            let kept = lose(&first, |frame| frame.is_clients == is_clients).0;
+            assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
+            // With the other directions at no tap, nothing tells it from a change of route.
+            assert_loss_is_marked(&[&kept], &[&first]);
+        }
+    }
+}
+
+#[test]
+fn a_side_of_a_link_whose_traffic_moves_to_another_tap_or_router_is_no_gap() {
+    for frames in heavier_loads() {
+        let [first, second] = asymmetric(&frames);
+        assert!(!has_gap(&run(&[&first, &second])));
+        for is_clients in [false, true] {
+            let (kept, moved) = lose(&first, |frame| frame.is_clients == is_clients);
+            let moved = on_link(3, &moved, |frame| frame.is_clients);
+            assert!(!has_gap(&run(&[&kept, &second, &moved])));
+            assert!(!has_gap(&run(&[&sorted(&[&kept, &moved]), &second])));
+        }
+    }
+}
+
+#[test]
+fn a_side_of_a_link_that_shows_only_its_routers_control_frames_is_no_gap() {
+    let [.., frames] = heavier_loads();
+    let [first, _] = asymmetric(&frames);
+    let (kept, moved) = lose(&first, |frame| frame.is_clients);
+    let mut bfd = moved[0].clone();
+    (bfd.data[23], bfd.data[36], bfd.data[37]) = (17, 0x0e, 0xc8);
+    let bfd = Vec::from_iter((0..80).map(|at| Frame { time_us: START_US + at * SECOND, ..bfd.clone() }));
+    assert!(!has_gap(&run(&[&sorted(&[&kept, &bfd])])));
+}
+
+#[test]
+fn the_gap_of_a_side_ends_when_it_is_back_or_shows_at_another_tap() {
+    for frames in heavier_loads() {
+        let [first, second] = asymmetric(&frames);
+        let is_lost =
+            |frame: &Frame| !frame.is_clients && (10..15).contains(&((frame.time_us - START_US) / SECOND));
+        let back = Vec::from_iter(first.iter().filter(|frame| !is_lost(frame)).cloned());
+        let (requests, replies) = split(&first);
+        let (kept, moved) = (sorted(&[&requests, &during(&replies, 0..10)]), during(&replies, 15..99));
+        let late = download(9, 75 * SECOND, 3, 1000);
+        for taps in [[&back[..], &second, &late], [&kept, &second, &sorted(&[&moved, &late])]] {
+            let found = run(&taps);
+            let last = found.records.iter().find(|record| record.client.port() == 9).unwrap();
+            assert!(has_gap(&found) && last.missing_taps.is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_dark_mirror_that_comes_back_with_one_side_of_its_link_keeps_its_gap() {
+    let [.., frames] = heavier_loads();
+    let [first, second] = asymmetric(&frames);
+    for back_s in [14, 45] {
+        let kept = [during(&first, 0..10), split(&during(&first, back_s..99)).0].concat();
+        assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
+    }
+}
+
+#[test]
+fn a_lost_side_is_told_from_a_moved_one_among_generated_connections() {
+    for seed in 1..=3 {
+        let profile = format!("carrier,taps=4,pps=8k,packets=30,elephant=0,duration=70s,seed={seed}");
+        let [a, b, c, d] = &generated(&profile)[..] else { unreachable!() };
+        // Of the connections that the first tap would show both ways, one direction takes another link.
+        let is_first = |frame: &Frame| {
+            let at = if frame.data[12] == 8 { 34 } else { 54 };
+            goes_up(frame) == (frame.data[at + 1] ^ frame.data[at + 3]).is_multiple_of(2)
+        };
+        let (first, rest): (Vec<_>, Vec<_>) = a.iter().cloned().partition(is_first);
+        let (first, others) = (on_link(1, &first, goes_up), sorted(&[c, d]));
+        let (kept, moved) = lose(&first, goes_up);
+        let mut found = run(&[&kept, &rest, b, &others]);
+        // The next test has those that are printed before the count.
+        found
+            .records
+            .retain(|record| record.last_seen.as_micros() as i64 >= START_US + (CHANGE_S - 14) * SECOND);
+        assert_wrong_records_are_marked(&found, &run(&[&first, &rest, b, &others]));
+        assert!(!has_gap(&run(&[&kept, &rest, &sorted(&[b, &moved]), &others])), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed in 1 records")]
+fn a_record_that_closes_before_a_lost_direction_is_counted_is_marked() {
     let [frames, ..] = loads();
-    // The connections with odd client ports come from the mirror that fails.
-    let kept = lose(&frames, |frame| !frame.is_clients && frame.data[37] % 2 == 1).0;
-    assert_loss_is_marked(&kept, &frames);
+    // Its last packet comes after a silence of 17 s, and is lost.
+    let mut slow = download(9, (CHANGE_S - 17) * SECOND + 100_000, 1, 1000);
+    slow.last_mut().unwrap().time_us += 17 * SECOND;
+    let frames = sorted(&[&frames, &slow]);
+    assert_loss_is_marked(&[&lose(&frames, |frame| !frame.is_clients).0], &[&frames]);
+}
+
+/// Frames as a switch sends them in ERSPAN I, which does not number them.
+fn mirrored(sender: impl Fn(&Frame) -> u8, frames: &[Frame]) -> Vec<Frame> {
+    let wrap = |frame: &Frame| {
+        let [high, low] = (frame.wire_len as u16 + 24).to_be_bytes();
+        let ip =
+            [8, 0, 0x45, 0, high, low, 0, 0, 0x40, 0, 64, 47, 0, 0, 10, 9, 0, sender(frame), 10, 9, 0, 99];
+        let data =
+            [&[2, 0, 0, 0, 0, 8, 2, 0, 0, 0, 0, 9][..], &ip, &[0, 0, 0x88, 0xbe], &frame.data].concat();
+        Frame { data, wire_len: frame.wire_len + 38, ..*frame }
+    };
+    frames.iter().map(wrap).collect()
+}
+
+#[test]
+fn a_mirror_that_loses_a_direction_is_a_gap_although_another_of_its_tap_shows_both_ways() {
+    for (frames, mirrors) in heavier_loads().into_iter().zip([2, 4, 3]) {
+        let mirror = |frame: &Frame| (client_port(frame) % mirrors) as u8;
+        for is_clients in [false, true] {
+            let (kept, moved) = lose(&frames, |frame| frame.is_clients == is_clients && mirror(frame) == 1);
+            let [kept, frames] = [&kept, &frames].map(|frames| mirrored(mirror, frames));
+            assert_loss_is_marked(&[&kept], &[&frames]);
+            assert!(!has_gap(&run(&[&kept, &mirrored(mirror, &moved)])));
+        }
+    }
+}
+
+#[test]
+fn one_of_two_links_on_a_port_that_loses_a_direction_is_a_gap() {
+    let [frames, ..] = loads();
+    let (odd, even): (Vec<_>, Vec<_>) = frames.into_iter().partition(|frame| client_port(frame) % 2 == 1);
+    let [odd, even] =
+        [(1, odd), (2, even)].map(|(link, frames)| on_link(link, &frames, |frame| frame.is_clients));
+    let kept = lose(&odd, |frame| !frame.is_clients).0;
+    assert_loss_is_marked(&[&sorted(&[&kept, &even])], &[&sorted(&[&odd, &even])]);
+}
+
+#[test]
+fn a_tunnelled_mirror_that_loses_a_side_of_its_link_has_a_gap() {
+    let [.., frames] = heavier_loads();
+    let [first, second] = asymmetric(&frames);
+    let [kept, first] =
+        [lose(&first, |frame| frame.is_clients).0, first].map(|frames| mirrored(|_| 1, &frames));
+    assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
 }

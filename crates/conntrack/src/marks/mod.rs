@@ -56,6 +56,12 @@ impl FeedMarks {
         self.lost_directions.declare(Outage { tap: Some(tap), start, end }, time.horizon());
     }
 
+    pub fn is_missing(&mut self, tap: TapId, window: Range<CaptureTime>) -> bool {
+        [&mut self.outages, &mut self.lost_directions]
+            .into_iter()
+            .any(|all| all.during(window.clone()).1.contains(&tap))
+    }
+
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, time: &Timeline) {
         self.tunnels.declare(interval, time.horizon());
     }

@@ -167,3 +167,32 @@ fn a_tap_that_an_earlier_release_left_dark_stays_so_until_it_shows_tcp() {
     let (gaps, ..) = run_agent(case, &case.capture(Fault::Absent, &(0..9000)), 0..END_MS, busy);
     case.assert_gaps(&gaps, &(0..9000), "an upgrade");
 }
+
+#[test]
+fn a_new_agent_goes_on_with_a_lost_side_of_a_link_until_that_is_back() {
+    for input in [Input::Pipe, Input::Interface, Input::Stretches] {
+        let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input };
+        let mut frames = case.capture(Fault::Absent, &(0..0));
+        frames.iter_mut().for_each(|frame| frame.data[5] = 9);
+        let backwards = case.capture_of(
+            |_, number| segment(9, 100 + (number % 23) as u8),
+            Fault::Absent,
+            &(5000..15_000),
+        );
+        frames.extend(backwards.into_iter().filter(|frame| frame.data[11] == 9).map(|mut frame| {
+            frame.data[5] = ROUTER;
+            frame
+        }));
+        frames.retain(|frame| frame.data[23] == TCP);
+        frames.sort_by_key(|frame| frame.ms);
+        let (_, busy, earlier) = run_agent(case, &frames, 0..10_000, BusySources::default());
+        let (_, busy, later) = run_agent(case, &frames, 10_000..END_MS, busy);
+        let lost = |batches: Vec<Batch>| {
+            batches.into_iter().flat_map(|batch| batch.lost_directions).last().unwrap().span
+        };
+        let (earlier, later) = (lost(earlier), lost(later));
+        assert!((at(4800)..at(5000)).contains(&earlier.start) && later.start == earlier.start, "{input:?}");
+        assert!((at(15_000)..at(18_500)).contains(&later.end), "{input:?}: {later:?}");
+        assert!(busy.sources.iter().all(crosstap_packet::TrafficSource::has_frames));
+    }
+}

@@ -81,7 +81,7 @@ impl ExpectedSources {
 
     /// The inherited sources that a single frame can show.
     fn with_frames(&self) -> impl Iterator<Item = &TrafficSource> {
-        self.inherited.sources.iter().filter(|source| !matches!(source, TrafficSource::BothWays(_)))
+        self.inherited.sources.iter().filter(|source| source.has_frames())
     }
 
     fn first_frame(&self, source: &TrafficSource) -> CaptureTime {

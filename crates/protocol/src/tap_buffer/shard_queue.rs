@@ -60,7 +60,7 @@ impl ShardQueue {
 
     /// Takes it from the batch that ends at `told_by`.
     pub fn add_lost_direction(&mut self, lost: LostDirection, told_by: CaptureTime) {
-        self.lost_directions.pop_if(|(_, last)| last.span.start == lost.span.start);
+        self.lost_directions.retain(|(_, known)| known.span.start != lost.span.start);
         self.lost_directions.push((told_by.max(lost.span.end), lost));
     }
 

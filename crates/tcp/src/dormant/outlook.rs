@@ -31,6 +31,16 @@ impl Connection {
         }
     }
 
+    /// If one direction has gone on for long after the other's last packet, how many of its bytes that one has not
+    /// acknowledged.
+    pub fn unanswered_bytes(&self) -> Option<u32> {
+        const LONG: Micros = Micros::from_millis(1500);
+        let [one, other] = &self.full().ok()?.halves;
+        let (sender, silent) = if one.last.is_after(other.last) { (one, other) } else { (other, one) };
+        let ack = silent.highest_ack().filter(|_| (sender.last - silent.last).widen() >= LONG)?;
+        Some(sender.stream.next.later(ack) - ack)
+    }
+
     /// Whether a segment of its handshake could still resume it.
     pub fn may_retry_handshake(&self) -> bool {
         self.full().map_or(true, |full| {
