@@ -4,6 +4,8 @@ import { compact, exact, hideTip, html, percent, share, showTip, svg } from "./d
 import { go, linkTo } from "./query.js";
 
 const SIZE = 600;
+// The most asymmetric pairs that the map asks for. That is all of 140 taps.
+export const PAIRS_MAPPED = 20_000;
 // With more taps than this, only sites are labelled.
 const TAPS_LABELLED = 40;
 const RAMP = [[254, 240, 190], [253, 187, 92], [238, 106, 50], [186, 34, 72], [104, 18, 104]];
@@ -14,7 +16,7 @@ function colour(level) {
   return `rgb(${RAMP[low].map((from, channel) => from + (RAMP[low + 1][channel] - from) * (place - low))})`;
 }
 
-function legend(most, isShaded, { tap, site }) {
+function legend(most, isShaded, unlisted, { tap, site }) {
   const only = tap ?? (site && `each tap of ${site}`);
   const canvas = html("canvas", { width: 64, height: 1 });
   const pen = canvas.getContext("2d");
@@ -22,7 +24,7 @@ function legend(most, isShaded, { tap, site }) {
     pen.fillStyle = colour(at / 63);
     pen.fillRect(at, 0, 1, 1);
   }
-  return html("div", { class: "legend" }, only && `only the row and column of ${only} are filled in; `, isShaded > 0 && "shaded: a tap was away; ", "grey: none asymmetric; connections, log scale:", html("span", {}, "1"), canvas, compact(most));
+  return html("div", { class: "legend" }, only && `only the row and column of ${only} are filled in; `, unlisted > 0 && `blank: at most ${exact(unlisted)}; `, isShaded > 0 && "shaded: a tap was away; ", "grey: none asymmetric; connections, log scale:", html("span", {}, "1"), canvas, compact(most));
 }
 
 // Runs of taps under one label: [label, first, count].
@@ -52,6 +54,7 @@ export function heatmap(allTaps, pairs, absent, filter, linkOfPair) {
   const known = pairs.filter((pair) => places.has(pair.c2s_tap) && places.has(pair.s2c_tap));
   if (!known.length) return html("p", {}, `No connection was seen in both directions${absent.size ? " by the taps that were there" : ""}.`);
   const cells = new Map(known.map((pair) => [places.get(pair.c2s_tap) * taps.length + places.get(pair.s2c_tap), pair]));
+  const unlisted = pairs.length < PAIRS_MAPPED ? 0 : pairs.at(-1).asymmetric;
   const most = known.reduce((most, pair) => Math.max(most, pair.asymmetric), 2);
 
   // A pixel for each pair, which the page scales up.
@@ -102,7 +105,8 @@ export function heatmap(allTaps, pairs, absent, filter, linkOfPair) {
     const away = [...new Set([pair.c2s_tap, pair.s2c_tap])].filter((tap) => absent.has(tap));
     const doubt = away.length ? [`unknown while ${away.join(" or ")} was away`] : [];
     const isKnown = [taps[row], taps[column]].some(isLookedAt);
-    const count = isKnown ? `${exact(pair.asymmetric)} seen asymmetric${part}` : `not looked at: this view is of ${only}`;
+    const seen = unlisted && !cells.has(row * taps.length + column) ? `at most ${exact(unlisted)}` : exact(pair.asymmetric);
+    const count = isKnown ? `${seen} seen asymmetric${part}` : `not looked at: this view is of ${only}`;
     showTip(event, [`out at ${pair.c2s_tap}, back at ${pair.s2c_tap}`, count, ...doubt]);
   };
   canvas.onmouseleave = () => {
@@ -116,5 +120,5 @@ export function heatmap(allTaps, pairs, absent, filter, linkOfPair) {
     svg("svg", { viewBox, role: "img", "aria-label": `Heat map of ${taps.length} taps` },
       svg("foreignObject", { width: SIZE, height: SIZE }, canvas),
       shades, frame, svg("rect", { class: "grid", width: SIZE, height: SIZE }), cursor),
-    legend(most, shades.length, filter));
+    legend(most, shades.length, unlisted, filter));
 }

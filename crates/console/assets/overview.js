@@ -3,7 +3,7 @@
 import { chart, unitOf } from "./chart.js";
 import { bytes, card, compact, exact, html, millis, percent, share, table, tile } from "./dom.js";
 import { chosen } from "./filters.js";
-import { heatmap, pairLink } from "./heatmap.js";
+import { PAIRS_MAPPED, heatmap, pairLink } from "./heatmap.js";
 import { linkAnchor, lossRate } from "./links.js";
 import { Refusal, changed, linkTo, notes, problems, report, state } from "./query.js";
 import { LOSSY, ROWS_LISTED, askRankings, rankingCards } from "./rankings.js";
@@ -47,7 +47,7 @@ export async function overview(asked) {
   // Servers are not counted by tap, but an alert of a flood at one tap leads here, and its victim is the next question.
   const servers = hasRoutes && askRankings((kind, by, limit) => report(kind, { ...time, by, limit, ...leading(kind) }));
   const [pairs, taps, gaps, worstServers, links, lossOverTime, rttOverTime, handshakesOverTime, [routes], [resent], [rtt], [handshakes], [paths], [loss]] = await Promise.all([
-    hasRoutes ? ask("asymmetry", "pair") : [],
+    hasRoutes ? ask("asymmetry", "pair", PAIRS_MAPPED) : [],
     report("taps", time),
     report("gaps", time),
     servers,
