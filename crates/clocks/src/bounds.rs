@@ -88,6 +88,10 @@ impl Bounds {
     /// A broken bound may contradict the sound ones, as after a drift or behind a proxy. It is then loosened by twice as
     /// much. So it still moves a clock that is off by far more than the contradiction, and no other.
     pub(crate) fn closed(mut self) -> Bounds {
+        if self.most.iter().flatten().all(|&most| most >= 0) {
+            self.close();
+            return self;
+        }
         let mut sound = self.clone();
         sound.most.iter_mut().flatten().for_each(|most| *most = (*most).max(0));
         sound.close();
@@ -102,17 +106,24 @@ impl Bounds {
 
     /// Floyd and Warshall's shortest paths. No bound is tightened beyond its opposite.
     fn close(&mut self) {
-        let (taps, most) = (self.most.len(), &mut self.most);
-        for via in 0..taps {
-            let onward = Vec::from_iter((0..taps).filter(|&to| most[via][to] < UNBOUND));
-            for from in 0..taps {
-                let first = most[from][via];
-                for &to in onward.iter().filter(|&&to| first < UNBOUND && to != from) {
-                    let through = first + most[via][to];
-                    if through < most[from][to] {
-                        most[from][to] = through.max(-most[to][from]).max(-UNBOUND / 4).min(most[from][to]);
-                    }
-                }
+        for via in 0..self.most.len() {
+            let onward = self.most[via].clone();
+            (0..onward.len()).for_each(|from| self.tighten(from, self.most[from][via], &onward));
+        }
+    }
+
+    /// Takes the ways that lead `from` a tap through another, with the bound `first` to that one and `onward` from it.
+    fn tighten(&mut self, from: usize, first: i64, onward: &[i64]) {
+        let most = &mut self.most;
+        // Few rows gain anything, and the signs of a whole row's gains are found in vectors.
+        let gains = onward.iter().zip(&most[from]).map(|(rest, known)| first + rest - known);
+        if first >= UNBOUND || gains.fold(0, |signs, gain| signs | gain) >= 0 {
+            return;
+        }
+        for (to, rest) in onward.iter().enumerate().filter(|&(to, &rest)| rest < UNBOUND && to != from) {
+            let through = first + rest;
+            if through < most[from][to] {
+                most[from][to] = through.max(-most[to][from]).max(-UNBOUND / 4).min(most[from][to]);
             }
         }
     }

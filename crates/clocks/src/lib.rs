@@ -36,4 +36,4 @@ pub use evidence::{Evidence, Precedence, Proof};
 pub use matching::{TapSample, for_each_match};
 pub use sampler::KeySampler;
 pub use solver::{Clock, Offset};
-pub use steering::Steering;
+pub use steering::{Review, Steering};

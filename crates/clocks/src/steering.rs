@@ -42,6 +42,29 @@ struct Way {
     bound: Option<Option<SignedMicros>>,
 }
 
+/// The part of a review whose work grows with the cube of the taps, so that another thread can do it.
+pub struct Review {
+    ways: BTreeMap<(TapId, TapId, Proof), SignedMicros>,
+    moves: BTreeMap<usize, Vec<ClockMove>>,
+    clocks: Vec<Clock>,
+    limit: Micros,
+}
+
+impl Review {
+    /// Says of each tap what to take off its stamps, and when its corrected clock has moved.
+    pub fn findings(self) -> Vec<Finding> {
+        let Review { ways, mut moves, clocks, limit } = self;
+        let bounds = Bounds::of_ways(clocks.len(), ways);
+        let targets = bounds.solve(&clocks);
+        let finding = |(tap, (target, offset)): (_, (&SignedMicros, _))| Finding {
+            target: (*target).clamp(-limit.signed(), limit.signed()),
+            offset,
+            moves: moves.remove(&tap).unwrap_or_default(),
+        };
+        targets.iter().zip(bounds.offsets(&targets)).enumerate().map(finding).collect()
+    }
+}
+
 impl Steering {
     /// The time of the latest evidence.
     pub fn newest(&self) -> CaptureTime {
@@ -92,19 +115,11 @@ impl Steering {
         }
     }
 
-    /// Says of each tap what to take off its stamps, up to `limit`, and when its corrected clock has moved.
-    pub fn review(&mut self, clocks: &[Clock], limit: Micros) -> Vec<Finding> {
+    /// Gathers what is known of the `clocks`. None will be corrected by more than `limit`.
+    pub fn review(&mut self, clocks: Vec<Clock>, limit: Micros) -> Review {
         self.forget();
-        let ways = self.ways.iter_mut().filter_map(|(&name, way)| Some((name, way.bound(name.2)?)));
-        let bounds = Bounds::of_ways(clocks.len(), ways.collect());
-        let targets = bounds.solve(clocks);
-        let mut moves = self.find_moves();
-        let finding = |(tap, (target, offset)): (_, (&SignedMicros, _))| Finding {
-            target: (*target).clamp(-limit.signed(), limit.signed()),
-            offset,
-            moves: moves.remove(&tap).unwrap_or_default(),
-        };
-        targets.iter().zip(bounds.offsets(&targets)).enumerate().map(finding).collect()
+        let ways = self.ways.iter_mut().filter_map(|(&name, way)| Some((name, way.bound(name.2)?))).collect();
+        Review { ways, moves: self.find_moves(), clocks, limit }
     }
 
     /// The latest levels show a quick move soon, and all of them a slow drift.

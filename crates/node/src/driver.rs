@@ -194,6 +194,10 @@ impl Driver {
                         self.services.disk.scrub(move |chosen| objects.binary_search(&chosen).is_ok());
                     self.answer(scrubbed.map(|()| Input::Scrubbed));
                 }
+                Output::ReviewClocks(review) => {
+                    let node = self.services.node.clone();
+                    tokio::task::spawn_blocking(move || node.input(Input::ClockFindings(review.findings())));
+                }
                 Output::Keep { name, bytes } => self.keep(name, bytes),
                 Output::Delete { pack } => garbage.push(pack),
             }

@@ -215,6 +215,9 @@ impl World<'_> {
                 let (inputs, delay): (Vec<_>, _) = (damaged.chain([Input::Scrubbed]).collect(), disk.delay);
                 inputs.into_iter().for_each(|input| self.post(from, delay, input));
             }
+            Output::ReviewClocks(review) => {
+                self.post(from, Micros::ZERO, Input::ClockFindings(review.findings()))
+            }
             Output::Keep { name, bytes } => drop(self.hosts[node].disk.kept.insert(name, bytes)),
             Output::Delete { pack } => drop(self.hosts[node].disk.packs.remove(&pack)),
         }

@@ -81,7 +81,7 @@ pub fn run(seconds: u64, talks: impl Fn(u64) -> Vec<Talk>, error_us: impl Fn(Tap
         }
         steering.add(sampler.take_evidence(), &corrections);
         let clocks = corrections.map(|own| Clock { correction: own.target, ..Clock::default() });
-        outcome.findings = steering.review(&clocks, MAX_SKEW);
+        outcome.findings = steering.review(clocks.into(), MAX_SKEW).findings();
         for (order, finding) in outcome.orders.iter_mut().zip(&outcome.findings) {
             order.follow(order.correction, finding.clone(), steering.newest(), START + (second + 4) * SECOND);
         }

@@ -86,6 +86,8 @@ pub enum Input {
         object_id: ObjectId,
     },
     Scrubbed,
+    /// The answer to [`Output::ReviewClocks`].
+    ClockFindings(Vec<crosstap_clocks::Finding>),
     /// The result of a test, which is due every [`DISK_TEST`](super::DISK_TEST), or of any write that has failed.
     Disk(DiskEvent),
     /// What [`Tuning::outbox_bytes`](crate::settings::Tuning) would be if the node started now. Due now and then.
@@ -161,6 +163,8 @@ pub enum Output {
     Scrub {
         objects: Vec<(PackId, ObjectId)>,
     },
+    /// Work out its findings, which may take seconds.
+    ReviewClocks(Box<crosstap_clocks::Review>),
 }
 
 /// What the parts of a node share while they handle one input.

@@ -10,6 +10,8 @@ use super::{Node, Output};
 use crate::state::{ClockChange, Command};
 
 const REVIEW_EVERY: Micros = SECOND.times(2);
+/// With a thousand taps a review takes seconds. The next begins so many times as long after its start.
+const REVIEW_SPACING: u64 = 4;
 /// An order has this long to reach the tap's agents.
 const LEAD: Micros = SECOND.times(2);
 /// A host's clock is known only to within a message's transit, so a smaller error casts no doubt on it.
@@ -22,6 +24,8 @@ pub(super) struct TapClocks {
     steering: Steering,
     has_news: bool,
     next_review: SteadyTime,
+    /// When the review that is under way began, and the time of its latest evidence.
+    reviewing: Option<(SteadyTime, CaptureTime)>,
     offsets: Vec<Option<Offset>>,
 }
 
@@ -50,10 +54,11 @@ impl Node {
 
     pub(super) fn review_tap_clocks(&mut self) {
         let (cluster, now) = (self.cx.cluster.clone(), self.cx.now);
-        if now < self.tap_clocks.next_review || !std::mem::take(&mut self.tap_clocks.has_news) {
+        let own = &mut self.tap_clocks;
+        if own.reviewing.is_some() || now < own.next_review || !std::mem::take(&mut own.has_news) {
             return;
         }
-        self.tap_clocks.next_review = now + REVIEW_EVERY;
+        own.reviewing = Some((now, own.steering.newest()));
         let wall = self.clocks.time(now);
         let clocks = Vec::from_iter((0..cluster.taps.len()).map(|tap| {
             let host = self.ingest.link_of(tap as TapId).and_then(|link| self.clocks.of_tap(link, now));
@@ -63,27 +68,40 @@ impl Node {
                 doubt: host.zip(wall).map_or(0, |(host, wall)| host.abs_diff(wall) / DOUBT),
             }
         }));
-        let findings = self.tap_clocks.steering.review(&clocks, cluster.settings.schedule.max_skew);
+        let review = self.tap_clocks.steering.review(clocks, cluster.settings.schedule.max_skew);
+        self.cx.emit(Output::ReviewClocks(Box::new(review)));
+    }
+
+    pub(super) fn handle_clock_findings(&mut self, findings: Vec<Finding>) {
+        let (cluster, now) = (self.cx.cluster.clone(), self.cx.now);
+        let Some((began, newest)) = self.tap_clocks.reviewing.take() else { return };
+        self.tap_clocks.next_review = began + REVIEW_EVERY.max(REVIEW_SPACING * (now - began));
         self.tap_clocks.offsets = findings.iter().map(|finding| finding.offset).collect();
 
         let Some(latest) = self.clocks.latest(&cluster, now).filter(|_| self.leader == Some(self.cx.me))
         else {
             return;
         };
-        let changes =
-            (0..).zip(findings).filter_map(|(tap, finding)| self.clock_change(tap, finding, latest));
+        let changes = (0..)
+            .zip(findings)
+            .filter_map(|(tap, finding)| self.clock_change(tap, finding, [newest, latest]));
         let changes = Vec::from_iter(changes);
         if !changes.is_empty() {
             self.cx.emit(Output::Propose(Command::Clocks(changes)));
         }
     }
 
-    /// No right clock reads later than `latest`.
-    fn clock_change(&self, tap: TapId, finding: Finding, latest: CaptureTime) -> Option<ClockChange> {
+    /// The finding's evidence ends at `newest`. No right clock reads later than `latest`.
+    fn clock_change(
+        &self,
+        tap: TapId,
+        finding: Finding,
+        [newest, latest]: [CaptureTime; 2],
+    ) -> Option<ClockChange> {
         let (cluster, applied) = (&self.cx.cluster, self.applied_correction(tap.into())?);
         let old = cluster.clock_order(tap);
         let mut order = old.clone();
-        order.follow(applied, finding, self.tap_clocks.steering.newest(), latest + LEAD);
+        order.follow(applied, finding, newest, latest + LEAD);
         if order.correction != old.correction && order.correction.is_large() {
             let (name, taken) = (&cluster.taps[usize::from(tap)].spec.name, order.correction.target);
             tracing::warn!("correcting the clock of tap {name} by {:+.6} s", (-taken).as_secs_f64());
