@@ -161,7 +161,11 @@ impl LossState {
 
     /// The number and length of the segments in the latest run of retransmissions that ends at `seq`.
     pub(super) fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
-        self.runs().find_map(|run| run.resent_up_to(seq))
+        match self {
+            LossState::Inline { .. } => None,
+            LossState::Resent { rest, .. } => rest.runs.resent_up_to(seq),
+            LossState::Boxed(boxed) => boxed.unmatched.resent_up_to(seq),
+        }
     }
 
     #[inline]
