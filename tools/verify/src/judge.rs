@@ -80,8 +80,12 @@ fn owner(truths: &[Truth], entry: &Entry, options: Options) -> Option<usize> {
     let lateness = Micros::from_duration(options.lateness.unwrap_or_default());
     let covers = |truth: &Truth| (truth.first_seen..=truth.last_seen + lateness).contains(&entry.first_seen);
     let candidates = truths.iter().enumerate().filter(|(_, truth)| covers(truth));
-    let likeness =
-        |truth: &Truth| (truth.first_seen == entry.first_seen, Some(truth.client_isn) == entry.client_isn);
+    let likeness = |truth: &Truth| {
+        let begins = entry.first_seen <= truth.first_seen + lateness;
+        // Late stamps cannot tell apart two connections that begin close together.
+        let is_as_long = truth.c2s.sightings() + truth.s2c.sightings() == entry.totals().sightings;
+        (begins, options.lateness.is_some() && is_as_long, Some(truth.client_isn) == entry.client_isn)
+    };
     candidates.max_by_key(|(_, truth)| likeness(truth)).map(|(index, _)| index)
 }
 
