@@ -11,7 +11,7 @@ use crosstap_export::{Exporter, Labels};
 use crosstap_feed::FeedBuilder;
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, Ending, Handshake, LinkBooking, PartialReason, Record, RecordBatch};
-use crosstap_slice::{Sharding, Slice};
+use crosstap_slice::{Batch, Sharding, Slice};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Profile, Traffic};
 
@@ -123,21 +123,16 @@ fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<St
                 )
             })
             .collect();
-        let mut block = Block::default();
+        let (mut block, mut batches) = (Block::default(), Vec::new());
         let mut ready: Vec<StepSlices> = vec![Vec::new(); starts.len()];
         for (step, start) in starts.iter().enumerate() {
             for (tap, source, feed, sealed) in &mut taps {
                 while *sealed < *start + step_length {
-                    if source.fill(&mut block) {
-                        block.frames().for_each(|frame| feed.push(&frame, false));
-                        feed.batcher.advance(block.watermark());
-                        *sealed = block.watermark();
-                    } else {
-                        feed.batcher.finish();
-                        *sealed = CaptureTime::MAX;
-                    }
+                    let block = source.fill(&mut block).then_some(&block);
+                    *sealed = block.map_or(CaptureTime::MAX, Block::watermark);
+                    run_tap(feed, block, &mut batches);
                 }
-                while let Some(batch) = feed.batcher.poll_batch() {
+                for batch in batches.drain(..) {
                     let start = batch.step(step_length).start;
                     for slice in batch.slices {
                         ready[((start - starts[0]) / step_length) as usize].push((*tap, slice));
@@ -148,6 +143,19 @@ fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<St
         }
     });
     receiver
+}
+
+/// `None` ends the feed. `.ci/count-instructions.py` finds this function by its name, and [`Node::step`] too.
+#[inline(never)]
+fn run_tap(feed: &mut FeedBuilder, block: Option<&Block>, batches: &mut Vec<Batch>) {
+    match block {
+        Some(block) => {
+            feed.push_all(block.frames());
+            feed.batcher.advance(block.watermark());
+        }
+        None => _ = feed.batcher.finish(),
+    }
+    batches.extend(std::iter::from_fn(|| feed.batcher.poll_batch()));
 }
 
 struct Node {
@@ -252,6 +260,7 @@ impl Node {
         }
     }
 
+    #[inline(never)]
     fn step(
         &mut self,
         scratch: &mut TrackerScratch,
