@@ -65,6 +65,11 @@ impl MirrorPort {
         Ok(false)
     }
 
+    /// Makes the interface just like its twin, so that any difference between them is the method's error.
+    pub fn drop_all(&mut self) -> std::io::Result<()> {
+        kernel::attach(&self.interface(), Verdict::Drop).map(|drops| self.programs.push(drops))
+    }
+
     /// One for each queue.
     pub(crate) fn senders(&self) -> anyhow::Result<Vec<Sender>> {
         let sender = |queue| {

@@ -14,10 +14,11 @@ use crate::kernel::{BURST, QueueSocket};
 
 /// A sender that is ahead sleeps at least so long, as a card holds its interrupts back.
 const LEAST_SLEEP: Duration = Duration::from_micros(200);
-/// Of every so many bursts, the first [`PAIRED`] also go to the twin.
-const ROUND_BURSTS: u64 = 72;
-/// The first of these only brings the twin into the cache, and is not timed.
-const PAIRED: u64 = 9;
+/// Of every so many frames, the first [`PAIRED`] also go to the twin.
+const ROUND_FRAMES: u64 = 8 * PAIRED;
+const PAIRED: u64 = 1 << 14;
+/// So many of these only bring the twin's buffers into the cache, and are not timed.
+const WARMING: u64 = 1 << 11;
 
 /// A frame that waits for its time.
 pub(crate) struct DueFrame {
@@ -102,7 +103,7 @@ impl Sender {
     }
 
     fn send(&mut self, burst: &[DueFrame]) -> io::Result<()> {
-        let turn = self.bursts % ROUND_BURSTS;
+        let turn = self.sent.frames % ROUND_FRAMES;
         self.bursts += 1;
         self.sent.frames += burst.len() as u64;
         for frame in burst {
@@ -123,7 +124,7 @@ impl Sender {
         } else {
             (twin_cpu, captured_cpu) = (timed(&mut self.twin)?, timed(&mut self.captured)?);
         }
-        if turn > 0 {
+        if turn >= WARMING {
             self.sent.paired_frames += burst.len() as u64;
             self.sent.captured_cpu += captured_cpu;
             self.sent.twin_cpu += twin_cpu;
