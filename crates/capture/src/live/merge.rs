@@ -3,14 +3,21 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crosstap_packet::prefetch_to_write;
+
 use super::job::{PollJob, RunAll, run_with};
 use super::round::WaitingFrame;
 
 /// A frame is moved past this many others as it is added. If that is not enough, all its ring's frames are sorted.
 const MOST_PASSED: usize = 64;
 
-/// A [`MergeSection`] has about so many frames of the busiest ring, so that it is merged in the processor's cache.
-const SECTION_FRAMES: usize = 1024;
+/// A [`MergeSection`] has about so many frames, so that it is merged in the processor's cache.
+const SECTION_FRAMES: usize = 4096;
+const MOST_BUCKETS: usize = 2 * SECTION_FRAMES;
+/// Once frames have moved so many places on average within their buckets, a general sort is quicker.
+const MOST_MOVES: usize = 8;
+
+const PREFETCH_FRAMES: usize = 32;
 
 pub(super) struct RingMerge {
     queues: Vec<RingQueue>,
@@ -61,8 +68,8 @@ impl RingMerge {
         due.resize(counts.iter().sum(), WaitingFrame::default());
         let (busiest, &count) =
             queues.iter().zip(&counts).max_by_key(|(_, count)| **count).expect("there is a ring");
-        let ends_ns =
-            busiest.frames.range(..count).step_by(SECTION_FRAMES).skip(1).map(|frame| frame.time_ns);
+        let step = (SECTION_FRAMES * count / due.len().max(1)).max(1);
+        let ends_ns = busiest.frames.range(..count).step_by(step).skip(1).map(|frame| frame.time_ns);
         let (mut sections, mut places, mut rest) = (Vec::new(), vec![0..0; queues.len()], &mut due[..]);
         for end_ns in ends_ns.chain([time_ns]) {
             for (places, queue) in places.iter_mut().zip(queues) {
@@ -78,31 +85,62 @@ impl RingMerge {
 }
 
 impl PollJob for MergeSection<'_> {
+    /// Comparing frames of several rings is a branch that no processor can guess. So they are dealt into buckets of time
+    /// first, and only those that share one are compared.
     fn run(&mut self) {
-        let mut free = &mut *self.merged;
-        for (queue, &Range { start, end }) in self.queues.iter().zip(&self.places) {
-            let (front, back) = queue.frames.as_slices();
-            let len = front.len();
-            for frames in [
-                &front[start.min(len)..end.min(len)],
-                &back[start.saturating_sub(len)..end.saturating_sub(len)],
-            ] {
-                free.split_off_mut(..frames.len()).expect("the places are as many").copy_from_slice(frames);
+        let runs = self.queues.iter().zip(&self.places).flat_map(|(queue, places)| queue.runs(places));
+        let runs = Vec::from_iter(runs.filter(|run| !run.is_empty()));
+        let Some(first_ns) = runs.iter().map(|run| run[0].time_ns).min() else { return };
+        let last_ns = runs.iter().fold(0, |last_ns, run| run[run.len() - 1].time_ns.max(last_ns));
+        let buckets = MOST_BUCKETS.min(2 * self.merged.len());
+        let scale = ((buckets as u64) << 32) / (last_ns - first_ns).saturating_add(1);
+        let bucket =
+            |frame: &WaitingFrame| (((frame.time_ns - first_ns) * scale) >> 32) as usize % MOST_BUCKETS;
+        let mut starts = [0u32; MOST_BUCKETS];
+        runs.iter().for_each(|run| run.iter().for_each(|frame| starts[bucket(frame)] += 1));
+        starts[..buckets].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for run in runs {
+            for frame in run {
+                let place = &mut starts[bucket(frame)];
+                self.merged[std::mem::replace(place, *place + 1) as usize] = *frame;
             }
         }
-        // This sort merges the runs that it finds.
-        self.merged.sort_by_key(|frame| frame.time_ns);
+        finish_sorting(self.merged);
+    }
+}
+
+/// A stable sort that is quick if few frames are out of place.
+fn finish_sorting(frames: &mut [WaitingFrame]) {
+    let mut moves = 0;
+    for next in 1..frames.len() {
+        if frames[next - 1].time_ns > frames[next].time_ns {
+            let (frame, mut at) = (frames[next], next);
+            while at > 0 && frames[at - 1].time_ns > frame.time_ns {
+                (frames[at], at) = (frames[at - 1], at - 1);
+            }
+            (frames[at], moves) = (frame, moves + next - at);
+            if moves > MOST_MOVES * frames.len() {
+                return frames.sort_by_key(|frame| frame.time_ns);
+            }
+        }
     }
 }
 
 impl RingQueue {
+    /// The frames at these places, in the two pieces in which they lie in memory.
+    fn runs(&self, &Range { start, end }: &Range<usize>) -> [&[WaitingFrame]; 2] {
+        let (front, back) = self.frames.as_slices();
+        let len = front.len();
+        [&front[start.min(len)..end.min(len)], &back[start.saturating_sub(len)..end.saturating_sub(len)]]
+    }
+
     fn count_before(&self, time_ns: u64) -> usize {
         self.frames.partition_point(|frame| frame.time_ns < time_ns)
     }
 
     #[inline]
     pub fn add(&mut self, frame: WaitingFrame) {
-        self.frames.push_back(frame);
+        prefetch_to_write(std::ptr::from_ref(self.frames.push_back_mut(frame)).wrapping_add(PREFETCH_FRAMES));
         if frame.time_ns >= self.latest_ns {
             self.latest_ns = frame.time_ns;
         } else if !self.is_unsorted {
@@ -147,6 +185,23 @@ mod tests {
             }
             frames.sort_by_key(|frame| (frame.time_ns, frame.ring));
             assert!(frames.iter().map(|frame| frame.offset).eq(taken), "{equals} frames a nanosecond");
+        }
+    }
+
+    #[test]
+    fn bursts_that_overlap_within_a_bucket_give_the_order_of_one_sort() {
+        for burst in [2, 8, 500] {
+            let mut frames = Vec::from_iter((0..6000).map(|offset| WaitingFrame {
+                time_ns: u64::from(offset / burst) * 1_000_000 + u64::from(offset % burst / 2),
+                ring: 2 - (offset % 3) as u8,
+                offset,
+                ..WaitingFrame::default()
+            }));
+            let (mut merge, mut due) = (RingMerge::new(3), Vec::new());
+            frames.iter().for_each(|&frame| merge.queues()[usize::from(frame.ring)].add(frame));
+            merge.take_before(u64::MAX, &mut due, &run_backwards);
+            frames.sort_by_key(|frame| (frame.time_ns, frame.ring));
+            assert!(frames.iter().zip(&due).all(|(a, b)| a.offset == b.offset), "bursts of {burst}");
         }
     }
 

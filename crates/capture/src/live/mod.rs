@@ -15,6 +15,7 @@ mod mapping;
 mod members;
 mod merge;
 mod offload;
+mod pace;
 mod path;
 mod ring;
 mod round;
@@ -28,7 +29,6 @@ mod xdp;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use crosstap_packet::{Frame, link_type};
 use crosstap_timing::{CaptureTime, Micros};
@@ -45,6 +45,7 @@ use self::mapping::Mapping;
 use self::members::Members;
 use self::merge::RingMerge;
 use self::offload::{MERGED_BYTES, SegmentSizes};
+use self::pace::Pace;
 pub use self::path::{CapturePath, NoXdp};
 use self::ring::Ring;
 pub use self::round::PollRound;
@@ -56,12 +57,12 @@ use self::witness::Witness;
 use self::xdp::Xdp;
 use crate::{CaptureError, CaptureFault};
 
-/// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a slot.
-const ROUND: Duration = Duration::from_millis(5);
 /// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
 const CARD_COUNTER_DELAY: Micros = Micros::from_millis(2_500);
 /// Beside XDP, the ring for what the host sends is so many times smaller than the pool.
 const SENT_SHARE: usize = 16;
+/// About what a frame takes in XDP's pool.
+const POOLED_FRAME_BYTES: usize = 100;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InterfaceOptions {
@@ -128,7 +129,7 @@ pub struct Interface {
     started: CaptureTime,
     /// Every frame before this time has been given out.
     watermark_ns: u64,
-    last_round: Instant,
+    pace: Pace,
     last_round_ns: u64,
     was_up: bool,
     /// When it was found that no more frames can come, and why.
@@ -199,6 +200,7 @@ impl Interface {
         memories.extend(xdp.iter().map(|xdp| Arc::clone(&xdp.memory)));
         let queues = rings.len() + xdp.as_ref().map_or(0, |xdp| xdp.lanes.len());
         let peer_unsent = if xdp.is_ok() { links.unsent_by_peer(&link)? } else { None };
+        let pace = Pace::new(if xdp.is_ok() { options.buffer_bytes / POOLED_FRAME_BYTES } else { slots });
         Ok(Interface {
             name: name.to_owned(),
             index,
@@ -225,7 +227,7 @@ impl Interface {
             given: VecDeque::new(),
             started: CaptureTime::from_micros(wall_clock_ns() / 1000 + 1),
             watermark_ns: opening_ns,
-            last_round: Instant::now(),
+            pace,
             last_round_ns: opening_ns,
             was_up: link.has_carrier,
             end: None,
@@ -270,7 +272,7 @@ impl Interface {
         Ok(())
     }
 
-    /// Waits at most 5 ms and returns the next round, whose watermark moves on a quiet interface too.
+    /// Waits at most 40 ms and returns the next round, whose watermark moves on a quiet interface too.
     /// A removed interface gives its remaining frames, then [`CaptureFault::InterfaceRemoved`].
     /// Earlier rounds may still be in use, but the rings have that much less room until they are dropped.
     pub fn poll(&mut self) -> Result<PollRound, CaptureError> {
@@ -283,10 +285,8 @@ impl Interface {
         run_all: impl Fn(&mut [&mut dyn PollJob]),
     ) -> Result<PollRound, CaptureError> {
         let mut list = self.release();
-        if !self.progress().any(|progress| progress.has_backlog) {
-            std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
-        }
-        self.last_round = Instant::now();
+        let has_backlog = self.progress().any(|progress| progress.has_backlog);
+        self.pace.begin_round(has_backlog);
 
         // The clock is read first: the counters then tell of every loss before the watermark.
         let now_ns = wall_clock_ns();
@@ -296,6 +296,7 @@ impl Interface {
         let (lost, moved) = self.collect(now_ns, &run_all);
         let mut dropped = dropped + lost;
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
+        self.pace.end_round(list.len());
         self.segment_sizes.collect(given_ns, wall_clock_ns);
         // SAFETY: the ring has found the frame, and holds its slot until this round is dropped.
         let data = |frame: &WaitingFrame| unsafe {
@@ -311,10 +312,12 @@ impl Interface {
             dropped += u64::from(frame.notes.segment_len.is_none());
             self.waiting_merged -= 1;
         }
-        ties::order_pieces(&mut list, |parser, frame| {
-            let (link_type, wire_len) = (self.link_type, frame.wire_len);
-            parser.parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data: data(frame) }).ok()
-        });
+        if self.rings.len() > 1 {
+            ties::order_pieces(&mut list, |parser, frame| {
+                let (link_type, wire_len) = (self.link_type, frame.wire_len);
+                parser.parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data: data(frame) }).ok()
+            });
+        }
         if let Some(witness) = &self.witness {
             for frame in list.iter_mut().filter(|frame| frame.notes.has_own_stamp) {
                 frame.notes.stamp_bound_us = witness.bound_us(data(frame), frame.time_ns);

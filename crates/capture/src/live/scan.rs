@@ -109,50 +109,79 @@ impl<'a, R> RingScan<'a, R> {
 
 impl<R: FrameRing> PollJob for RingScan<'_, R> {
     fn run(&mut self) {
-        let &ScanTerms { handlers, link_type, now_ns, stand_in_ns, has_stepped_back, slowest_ns } =
-            self.terms;
+        let RingScan { ring, queue, terms, memory, findings } = self;
         let most_frames = match () {
-            _ if has_stepped_back => usize::MAX,
-            _ if self.ring.progress().covered_ns.saturating_sub(slowest_ns) > FAR_AHEAD_NS => {
+            _ if terms.has_stepped_back => usize::MAX,
+            _ if ring.progress().covered_ns.saturating_sub(terms.slowest_ns) > FAR_AHEAD_NS => {
                 ROUND_FRAMES / 128
             }
             _ => ROUND_FRAMES,
         };
-        self.findings.covered_ns = self.ring.collect(now_ns, most_frames, |found| {
-            let (stamp_ns, offset) = (found.stamp_ns, found.offset);
-            if let Some(protocol) = found.passed_as
-                && !handlers.had_handler(protocol, stamp_ns)
-            {
-                self.findings.unhandled.push((protocol, stamp_ns));
-            }
-            let (wire_len, data, is_merged) = (found.wire_len, found.data, found.is_merged);
-            let frame = Frame { time: CaptureTime::ZERO, link_type, wire_len, data };
-            let skip = || Parser::to_depth(0).parse(&frame).err();
-            // The reader may have been held up since it read the clock.
-            let is_future = stamp_ns >= now_ns + FUTURE_NS && stamp_ns >= wall_clock_ns() + FUTURE_NS;
-            let restamped = stamp_ns < stand_in_ns || is_future;
-            let time_ns = if restamped { stand_in_ns } else { stamp_ns };
-            self.findings.moved_ns = self.findings.moved_ns.max(time_ns.abs_diff(stamp_ns));
-            // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive. Its tunnels name its peers.
-            if !found.is_sent
-                || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp))
-                || is_in_named_tunnel(&frame)
-            {
-                let (len, ring) = (data.len() as u16, self.memory);
-                let notes = FrameNotes {
-                    restamped,
-                    is_hosts: found.is_hosts,
-                    is_sent: found.is_sent,
-                    has_own_stamp: found.has_own_stamp,
-                    stamp_bound_us: None,
-                    segment_len: None,
-                };
-                self.findings.merged += usize::from(is_merged);
-                self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, is_merged, notes });
-            }
-            time_ns
-        });
+        let (queue, memory, timely_ns) = (&mut **queue, *memory, terms.stand_in_ns..terms.now_ns + FUTURE_NS);
+        findings.covered_ns = ring.collect(
+            terms.now_ns,
+            most_frames,
+            #[inline(always)]
+            |found| {
+                let Found {
+                    stamp_ns,
+                    offset,
+                    data,
+                    wire_len,
+                    is_merged,
+                    is_sent,
+                    is_hosts,
+                    has_own_stamp,
+                    ..
+                } = found;
+                if let Some(protocol) = found.passed_as
+                    && !terms.handlers.had_handler(protocol, stamp_ns)
+                {
+                    findings.unhandled.push((protocol, stamp_ns));
+                }
+                let restamped = !timely_ns.contains(&stamp_ns) && terms.restamps(stamp_ns, findings);
+                let time_ns = if restamped { timely_ns.start } else { stamp_ns };
+                if !(is_sent && is_hosts_chatter(terms.link_type, wire_len, data)) {
+                    let notes =
+                        FrameNotes { restamped, is_hosts, is_sent, has_own_stamp, ..FrameNotes::default() };
+                    let len = data.len() as u16;
+                    findings.merged += usize::from(is_merged);
+                    queue.add(WaitingFrame {
+                        time_ns,
+                        offset,
+                        wire_len,
+                        len,
+                        ring: memory,
+                        is_merged,
+                        notes,
+                    });
+                }
+                time_ns
+            },
+        );
     }
+}
+
+impl ScanTerms<'_> {
+    /// Whether a frame that seems late, or from the future, is to be moved. It notes how far.
+    #[cold]
+    #[inline(never)]
+    fn restamps(&self, stamp_ns: u64, findings: &mut ScanFindings) -> bool {
+        // The reader may have been held up since it read the clock.
+        let restamps = stamp_ns < self.stand_in_ns || stamp_ns >= wall_clock_ns() + FUTURE_NS;
+        if restamps {
+            findings.moved_ns = findings.moved_ns.max(self.stand_in_ns.abs_diff(stamp_ns));
+        }
+        restamps
+    }
+}
+
+/// The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive. Its tunnels name its peers.
+#[inline(never)]
+fn is_hosts_chatter(link_type: u16, wire_len: u32, data: &[u8]) -> bool {
+    let frame = Frame { time: CaptureTime::ZERO, link_type, wire_len, data };
+    matches!(Parser::to_depth(0).parse(&frame), Err(Skip::NotIp | Skip::NotTcp))
+        && !is_in_named_tunnel(&frame)
 }
 
 /// Whether a merged frame holds a tunnel's datagrams, of which only the first one's inner headers were copied. Merged TCP

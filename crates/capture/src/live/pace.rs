@@ -1,0 +1,45 @@
+//! How long the reader sleeps between rounds. poll(2) cannot tell it: a ring stays readable while the reader holds a slot.
+//!
+//! A round costs some 80 µs however few frames it has: a wake-up with cold caches, and questions to the kernel about the
+//! interface. So a slow tap has long rounds, if its memory would hold a sudden flood meanwhile.
+
+use std::time::{Duration, Instant};
+
+const SHORTEST: Duration = Duration::from_millis(5);
+const LONGEST: Duration = Duration::from_millis(40);
+/// A round of so many frames takes over ten times that fixed cost.
+const ROUND_FRAMES: u32 = 12_000;
+/// The frames that a full 100 Gb/s brings in a second.
+const FLOOD_FRAMES: f64 = 16e6;
+/// A flood may fill this share of the memory before the reader wakes.
+const FLOODED_SHARE: f64 = 0.1;
+
+pub(super) struct Pace {
+    longest: Duration,
+    next: Duration,
+    began: Instant,
+    /// From the start of the round before to that of the present one.
+    elapsed: Duration,
+}
+
+impl Pace {
+    /// For memory that holds about so many frames.
+    pub fn new(frames: usize) -> Pace {
+        let longest =
+            Duration::from_secs_f64(FLOODED_SHARE * frames as f64 / FLOOD_FRAMES).clamp(SHORTEST, LONGEST);
+        Pace { longest, next: SHORTEST, began: Instant::now(), elapsed: Duration::ZERO }
+    }
+
+    pub fn begin_round(&mut self, has_backlog: bool) {
+        if !has_backlog {
+            std::thread::sleep(self.next.saturating_sub(self.began.elapsed()));
+        }
+        let before = std::mem::replace(&mut self.began, Instant::now());
+        self.elapsed = self.began - before;
+    }
+
+    /// The round has given so many frames.
+    pub fn end_round(&mut self, frames: usize) {
+        self.next = (self.elapsed * ROUND_FRAMES / frames.max(1) as u32).clamp(SHORTEST, self.longest);
+    }
+}
