@@ -8,7 +8,10 @@ use std::net::IpAddr;
 use std::sync::atomic::Ordering;
 
 use crosstap_packet::UdpTunnel;
-use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_LSH, BPF_OR, BPF_W, BPF_XOR};
+use libc::{
+    BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_LSH, BPF_MUL, BPF_OR, BPF_RSH, BPF_W,
+    BPF_XOR,
+};
 
 use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16, load_bounds};
 use crate::live::bpf::Operand::{In, Number};
@@ -38,6 +41,13 @@ pub const CPU_BYTES: usize = 128;
 const BUSY: i16 = 0;
 pub const STAMP: i16 = 8;
 pub const NOTES: i16 = 16;
+/// The hash for which a socket is being looked for.
+const ASKED: i16 = 24;
+/// Eight hashes for which there was none.
+const SILENCES: i16 = 64;
+
+/// Where the programs keep the desk's address.
+pub const DESK: Register = Register(7);
 
 // Bits of the notes. With `PASSES` they make the verdict: `XDP_DROP` is 1, and `XDP_PASS` 2.
 pub const PASSES: u16 = 1;
@@ -112,47 +122,47 @@ impl Board {
         (read(BUSY) != 0).then(|| read(STAMP))
     }
 
-    /// Points `desk` to this CPU's, and leaves in [`RESULT`] how far that is from the first.
-    pub fn find_desk(&self, program: &mut Program, desk: Register) {
+    /// Points [`DESK`] to this CPU's, and leaves in [`RESULT`] how far that is from the first.
+    pub fn find_desk(&self, program: &mut Program) {
         let mask = self.cpus.next_power_of_two() as i32 - 1;
         program.call(helper::GET_SMP_PROCESSOR_ID).compute(BPF_AND, RESULT, Number(mask));
         program.compute(BPF_LSH, RESULT, Number(CPU_BYTES.ilog2() as i32));
-        program.set_address(desk, &self.map, DESKS).compute(BPF_ADD, desk, In(RESULT));
+        program.set_address(DESK, &self.map, DESKS).compute(BPF_ADD, DESK, In(RESULT));
     }
 
     /// Goes on in the first recorder from this seat on. If there is none, it ends the frame's turn.
-    pub fn hand_on(&self, program: &mut Program, desk: Register, first_seat: u32) {
+    pub fn hand_on(&self, program: &mut Program, first_seat: u32) {
         let [first, second, third, ..] = ARGUMENTS;
         for seat in first_seat..SEATS {
             program.set(first, In(FRAME)).set_map(second, &self.recorders).set(third, Number(seat as i32));
             program.call(helper::TAIL_CALL);
         }
-        program.load(BPF_H, first, (desk, NOTES)).compute(BPF_AND, first, Number(PASSES.into()));
-        program.set(second, Number(0)).publish((desk, BUSY), second);
+        program.load(BPF_H, first, (DESK, NOTES)).compute(BPF_AND, first, Number(PASSES.into()));
+        program.set(second, Number(0)).publish((DESK, BUSY), second);
         program.compute(BPF_ADD, first, Number(1)).exit(In(first));
     }
 
     pub fn gate(&self) -> Program {
-        let ([data, end, word, other, _], [desk, notes, board]) = (ARGUMENTS, [7, 8, 9].map(Register));
+        let ([data, end, word, other, _], [notes, board]) = (ARGUMENTS, [8, 9].map(Register));
         let mut program = Program::default();
         let [hosts, decided] = program.labels();
-        self.find_desk(program.set(FRAME, In(ARGUMENTS[0])), desk);
-        program.store(BPF_DW, (desk, BUSY), Number(1));
-        program.call(helper::KTIME_GET_TAI_NS).store(BPF_DW, (desk, STAMP), In(RESULT));
+        self.find_desk(program.set(FRAME, In(ARGUMENTS[0])));
+        program.store(BPF_DW, (DESK, BUSY), Number(1));
+        program.call(helper::KTIME_GET_TAI_NS).store(BPF_DW, (DESK, STAMP), In(RESULT));
 
         program.set(notes, Number(PASSES.into())).set_address(board, &self.map, 0);
         load_bounds(&mut program, [data, end]).jump_if_short([data, end], 14, decided);
         program.load(BPF_B, word, (data, 0)).jump_if((word, BPF_JSET, Number(1)), decided);
         jump_if_equal(&mut program, (data, 0), (board, ADDRESS), &[BPF_W, BPF_H], hosts);
-        program.load(BPF_DW, word, (desk, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
+        program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
         program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(0))).jump(decided);
 
         program.place(hosts).set(notes, Number((PASSES | IS_HOSTS).into()));
         jump_unless_mirror(&mut program, [data, end], board, decided);
-        program.load(BPF_DW, word, (desk, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
+        program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
         program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(IS_HOSTS.into())));
 
-        self.hand_on(program.place(decided).store(BPF_H, (desk, NOTES), In(notes)), desk, 0);
+        self.hand_on(program.place(decided).store(BPF_H, (DESK, NOTES), In(notes)), 0);
         program
     }
 }
@@ -217,6 +227,7 @@ fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: 
         program.place(udp).load_be16(word, (data, payload + 2)).compute(BPF_AND, word, Number(0xffff));
         program.set(fourth, In(board)).compute(BPF_ADD, fourth, In(word));
         program.load(BPF_B, word, (fourth, MIRROR_PORTS)).jump_if((word, BPF_JEQ, Number(0)), other);
+        recall_silence(program, (data, addresses_at), each, mirror);
         // The addresses and ports lie in the frame as they do in a `struct bpf_sock_tuple`.
         program.set_sum(second, data, addresses_at.into()).set(first, In(FRAME));
         program
@@ -224,7 +235,34 @@ fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: 
             .set(fourth, Number(THIS_NAMESPACE))
             .set(fifth, Number(0));
         program.call(helper::SK_LOOKUP_UDP).jump_if((RESULT, BPF_JEQ, Number(0)), mirror);
-        program.set(first, In(RESULT)).call(helper::SK_RELEASE).jump(other).place(next_version);
+        program.set(first, In(RESULT)).call(helper::SK_RELEASE).load(BPF_DW, word, (DESK, ASKED));
+        find_silence(program, word, fourth).store(BPF_DW, (fourth, SILENCES), Number(0));
+        program.jump(other).place(next_version);
     }
     program.jump(other).place(mirror);
+}
+
+/// Jumps if nothing listened for a datagram's addresses and destination port in the same millisecond, since looking for a
+/// socket costs as much as all else. Otherwise it notes that nothing does, which the caller has to take back.
+fn recall_silence(program: &mut Program, (data, addresses_at): (Register, i16), each: i16, known: Label) {
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    let [_, _, hash, word, odd] = ARGUMENTS;
+    program.set_wide(odd, ODD).load(BPF_DW, hash, (DESK, STAMP)).compute(BPF_RSH, hash, Number(20));
+    let addresses = (addresses_at..addresses_at + 2 * each).step_by(4).map(|at| (BPF_W, at));
+    for (width, at) in addresses.chain([(BPF_H, addresses_at + 2 * each + 2)]) {
+        program.compute(BPF_MUL, hash, In(odd)).load(width, word, (data, at)).compute(
+            BPF_XOR,
+            hash,
+            In(word),
+        );
+    }
+    find_silence(program.compute(BPF_MUL, hash, In(odd)), hash, word).load(BPF_DW, RESULT, (word, SILENCES));
+    program.jump_if((RESULT, BPF_JEQ, In(hash)), known);
+    program.store(BPF_DW, (word, SILENCES), In(hash)).store(BPF_DW, (DESK, ASKED), In(hash));
+}
+
+/// Sets `place` so that the hash belongs at [`SILENCES`] from there.
+fn find_silence(program: &mut Program, hash: Register, place: Register) -> &mut Program {
+    program.set(RESULT, In(hash)).compute(BPF_RSH, RESULT, Number(58)).compute(BPF_AND, RESULT, Number(56));
+    program.set(place, In(DESK)).compute(BPF_ADD, place, In(RESULT))
 }

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::gate::{Board, CPU_BYTES, IS_HOSTS, PASSES};
-use super::measure::port_table;
 use crate::live::bpf::Map;
 use crate::live::mapping::Mapping;
 use crate::live::scan::{Found, FrameRing, Progress};
@@ -25,8 +24,6 @@ pub const ENTRY_BYTES: usize = 16;
 pub const FIRST_ENTRY: usize = CHUNK_BYTES - 2 * ENTRY_BYTES;
 /// The gate's notes lie above the length.
 pub const NOTES_SHIFT: i32 = 12;
-/// Where the lanes' states begin, behind the table of ports.
-pub const LANES: usize = 1 << 16;
 /// A frame's place has 32 bits.
 const MOST_CHUNKS: usize = (1 << 32) / CHUNK_BYTES;
 const PREFETCH_ENTRIES: usize = 48;
@@ -66,17 +63,14 @@ impl Pool {
     /// It takes the largest power of two within `bytes`, but at least four chunks for each CPU.
     pub fn new(bytes: usize, cpus: usize) -> io::Result<Pool> {
         let count = (1 << (bytes / CHUNK_BYTES).ilog2()).max(4 * cpus.next_power_of_two()).min(MOST_CHUNKS);
-        let state_bytes = LANES + cpus.next_power_of_two() * CPU_BYTES;
+        let state_bytes = cpus.next_power_of_two() * CPU_BYTES;
         let (chunks, free, states) =
             (Map::array(CHUNK_BYTES, count)?, Map::stack(count)?, Map::array(state_bytes, 1)?);
         let (memory, state_memory) =
             (Arc::new(chunks.mapped(count * CHUNK_BYTES)?), states.mapped(state_bytes)?);
-        for (at, &word) in (0..).step_by(8).zip(port_table().as_chunks().0) {
-            state_memory.word(at).store(u64::from_ne_bytes(word), Ordering::Relaxed);
-        }
         // Each lane begins in the chunk that has its CPU's number.
         for cpu in 0..cpus {
-            let word = |at: i16| state_memory.word(LANES + cpu * CPU_BYTES + at as usize);
+            let word = |at: i16| state_memory.word(cpu * CPU_BYTES + at as usize);
             word(state::HEAD).store((cpu as u64) << 32, Ordering::Relaxed);
             word(state::CHUNK).store((cpu as u64) << 32 | cpu as u64, Ordering::Relaxed);
         }
@@ -127,7 +121,7 @@ impl Lane {
         self.offset_ns = offset_ns;
         self.settled_ns =
             board.busy_since(self.cpu).map_or(now_ns, |stamp_ns| stamp_ns.saturating_sub(offset_ns));
-        let state = LANES + self.cpu * CPU_BYTES;
+        let state = self.cpu * CPU_BYTES;
         let read = |at: i16| self.pool.state_memory.word(state + at as usize).load(Ordering::Acquire);
         let drops = read(state::DROPS);
         self.head = read(state::HEAD);

@@ -8,7 +8,7 @@ use crosstap_packet::{BEFORE_IP, UdpTunnel};
 use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_OR, BPF_RSH, BPF_SUB, BPF_W};
 
 use crate::live::bpf::Operand::{self, In, Number};
-use crate::live::bpf::{ARGUMENTS, BPF_JNE, FRAME, Label, Map, Program, RESULT, Register};
+use crate::live::bpf::{ARGUMENTS, BPF_JNE, FRAME, Label, Program, RESULT, Register};
 use crate::live::filter::OTHER_BYTES;
 
 pub const ERSPAN_I_OR_II: u16 = 0x88be;
@@ -24,7 +24,7 @@ const MOST_LABELS: usize = 5;
 /// that it was not told of.
 const UNKNOWN_BYTES: i32 = 200;
 
-// What a UDP port means. The table has that of a destination in a byte's low half, and that of a source in its high one.
+// What a UDP port says of its datagram.
 const VXLAN: u8 = 1;
 const GTP_U: u8 = 2;
 const OTHER_TUNNEL: u8 = 4;
@@ -49,20 +49,8 @@ pub fn load_bounds(program: &mut Program, [data, end]: [Register; 2]) -> &mut Pr
     program.load(BPF_W, data, (FRAME, 0)).load(BPF_W, end, (FRAME, 4))
 }
 
-/// A byte for each UDP port.
-pub fn port_table() -> Vec<u8> {
-    let meaning = |port, tunnel| match tunnel {
-        Some(UdpTunnel::Vxlan) => VXLAN,
-        Some(UdpTunnel::GtpU) => GTP_U,
-        Some(_) => OTHER_TUNNEL,
-        None => QUIC * u8::from(port == 443),
-    };
-    let both = |port| meaning(port, UdpTunnel::on(0, port)) | meaning(port, UdpTunnel::on(port, 0)) << 4;
-    (0..=u16::MAX).map(both).collect()
-}
-
-/// Sets [`KEPT`], which may exceed the frame's length. `ports` begins with the [`port_table`].
-pub fn measure(program: &mut Program, ports: &Map) {
+/// Sets [`KEPT`], which may exceed the frame's length.
+pub fn measure(program: &mut Program) {
     let [unusual, done, mut ethernet, mut guessed] = program.labels();
     load_bounds(program, [NEXT, END]).set(KEPT, Number(0));
     let mut walk = Walk { program, unusual, done };
@@ -74,7 +62,7 @@ pub fn measure(program: &mut Program, ports: &Map) {
         walk.program.place(payload);
         if depth < MOST_TUNNELS {
             [ethernet, guessed] = walk.program.labels();
-            walk.udp(ports, ethernet, guessed);
+            walk.udp(ethernet, guessed);
             walk.erspan(ethernet);
         }
     }
@@ -160,16 +148,12 @@ impl Walk<'_> {
     }
 
     /// It goes on only for another protocol.
-    fn udp(&mut self, ports: &Map, ethernet: Label, guessed: Label) {
+    fn udp(&mut self, ethernet: Label, guessed: Label) {
         let [unknown, vxlan, gtp_u, other_protocol] = self.program.labels();
         self.program.jump_if((WORD, BPF_JEQ, Number(libc::IPPROTO_ESP)), unknown);
         self.program.jump_if((WORD, BPF_JNE, Number(libc::IPPROTO_UDP)), other_protocol);
-        for (meaning, at) in [(OTHER, 0), (WORD, 2)] {
-            self.program.load_be16(meaning, (NEXT, at)).compute(BPF_AND, meaning, Number(0xffff));
-            self.program.set_address(RESULT, ports, 0).compute(BPF_ADD, RESULT, In(meaning));
-            self.program.load(BPF_B, meaning, (RESULT, 0));
-        }
-        self.program.compute(BPF_RSH, OTHER, Number(4)).compute(BPF_AND, WORD, Number(15));
+        set_meaning(self.program, OTHER, 0, |port| UdpTunnel::on(port, 0));
+        set_meaning(self.program, WORD, 2, |port| UdpTunnel::on(0, port));
         self.program.compute(BPF_OR, WORD, In(OTHER));
         for (meaning, label) in [(GTP_U, gtp_u), (VXLAN, vxlan), (0, unknown)] {
             self.program.jump_if((WORD, BPF_JEQ, Number(meaning.into())), label);
@@ -220,6 +204,25 @@ impl Walk<'_> {
         self.program.unless((WORD, BPF_JSET, Number(1)), |program| skip(program, 20).jump(ethernet));
         skip(self.program, 28).jump(ethernet);
     }
+}
+
+/// Says what the port at this place means. A table would miss the cache on clients' random ports.
+fn set_meaning(program: &mut Program, to: Register, at: i16, tunnel_on: impl Fn(u16) -> Option<UdpTunnel>) {
+    let meaning = |port| match tunnel_on(port) {
+        Some(UdpTunnel::Vxlan) => VXLAN,
+        Some(UdpTunnel::GtpU) => GTP_U,
+        Some(_) => OTHER_TUNNEL,
+        None => QUIC * u8::from(port == 443),
+    };
+    let [found] = program.labels();
+    program.load(BPF_H, RESULT, (NEXT, at));
+    for wanted in [GTP_U, VXLAN, QUIC, OTHER_TUNNEL] {
+        program.set(to, Number(wanted.into()));
+        for port in (0..=u16::MAX).filter(|&port| meaning(port) == wanted) {
+            program.jump_if((RESULT, BPF_JEQ, be16(port)), found);
+        }
+    }
+    program.set(to, Number(0)).place(found);
 }
 
 fn skip(program: &mut Program, bytes: i32) -> &mut Program {

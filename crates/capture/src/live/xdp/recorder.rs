@@ -4,8 +4,8 @@
 
 use libc::{BPF_ADD, BPF_AND, BPF_H, BPF_JEQ, BPF_JGT, BPF_LSH, BPF_OR, BPF_SUB, BPF_W};
 
-use super::gate::{self, Board};
-use super::lane::{CHUNK_BYTES, ENTRY_BYTES, FIRST_ENTRY, LANES, NOTES_SHIFT, Pool, entry, state};
+use super::gate::{self, Board, DESK};
+use super::lane::{CHUNK_BYTES, ENTRY_BYTES, FIRST_ENTRY, NOTES_SHIFT, Pool, entry, state};
 use super::measure::{KEPT, LIMIT, load_bounds, measure};
 use crate::live::bpf::Operand::{In, Number};
 use crate::live::bpf::{
@@ -16,7 +16,6 @@ use crate::live::filter::OTHER_BYTES;
 /// So many bytes are copied without a helper, whose call costs as much as all else.
 const INLINE_BYTES: i16 = 192;
 
-const DESK: Register = Register(7);
 const LANE: Register = Register(9);
 /// The chunk, and then the place for the frame's bytes.
 const TARGET: Register = Register(8);
@@ -24,11 +23,11 @@ const TARGET: Register = Register(8);
 pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
     let ([first, second, ..], mut program) = (ARGUMENTS, Program::default());
     let [full, copied, done] = program.labels();
-    board.find_desk(program.set(FRAME, In(first)), DESK);
-    program.set_address(LANE, &pool.states, LANES).compute(BPF_ADD, LANE, In(RESULT));
+    board.find_desk(program.set(FRAME, In(first)));
+    program.set_address(LANE, &pool.states, 0).compute(BPF_ADD, LANE, In(RESULT));
     program.set(first, In(FRAME)).call(helper::XDP_GET_BUFF_LEN).set(LIMIT, In(RESULT));
     program.store(BPF_W, (LANE, state::WIRE_LEN), In(LIMIT));
-    measure(&mut program, &pool.states);
+    measure(&mut program);
     // The verifier forgets what passes through a map, and so checks the rest only once.
     program.store(BPF_W, (LANE, state::KEPT), In(KEPT));
 
@@ -38,7 +37,7 @@ pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
     publish_head(program.place(copied));
     program.jump(done).place(full).load(BPF_DW, second, (LANE, state::DROPS));
     program.compute(BPF_ADD, second, Number(1)).publish((LANE, state::DROPS), second);
-    board.hand_on(program.place(done), DESK, seat + 1);
+    board.hand_on(program.place(done), seat + 1);
     program
 }
 
