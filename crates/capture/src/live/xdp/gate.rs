@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering;
 
 use crosstap_packet::UdpTunnel;
@@ -15,7 +16,9 @@ use libc::{
 
 use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16, load_bounds};
 use crate::live::bpf::Operand::{In, Number};
-use crate::live::bpf::{ARGUMENTS, BPF_DW, BPF_JNE, FRAME, Label, Map, Program, RESULT, Register, helper};
+use crate::live::bpf::{
+    ARGUMENTS, BPF_DW, BPF_JLT, BPF_JNE, FRAME, Label, Map, Program, RESULT, Register, helper,
+};
 use crate::live::mapping::Mapping;
 
 pub const VERSION: u8 = 1;
@@ -26,6 +29,8 @@ pub const SEATS: u32 = 4;
 const ADDRESS: i16 = 0;
 const DROP_UNTIL: i16 = 8;
 const ENDS_ERSPAN: i16 = 16;
+/// A bit for each seat that may have a recorder.
+const SEATED: i16 = 24;
 /// So many IP addresses of each version are known. Tunnels to others pass.
 const ADDRESSES: i16 = 4;
 const V4_ADDRESSES: i16 = 32;
@@ -78,6 +83,20 @@ impl Board {
 
     fn set(&self, at: i16, word: u64) {
         self.memory.word(at as usize).store(word, Ordering::Release);
+    }
+
+    /// Only the holder of the seat's name may call this.
+    pub fn put_recorder(&self, seat: u32, recorder: &OwnedFd) -> io::Result<()> {
+        self.memory.word(SEATED as usize).fetch_or(1 << seat, Ordering::SeqCst);
+        self.recorders.put_program(seat, recorder)
+    }
+
+    /// The same holds here.
+    pub fn remove_recorder(&self, seat: u32) {
+        if self.memory.word(SEATED as usize).fetch_and(!(1 << seat), Ordering::SeqCst) & 1 << seat != 0 {
+            // Its agent may have been killed before it had put it there.
+            _ = self.recorders.remove_program(seat);
+        }
     }
 
     /// Says which frames are the host's. ERSPAN to its addresses is a mirror's, unless it `takes_erspan` itself.
@@ -133,11 +152,22 @@ impl Board {
     /// Goes on in the first recorder from this seat on. If there is none, it ends the frame's turn.
     pub fn hand_on(&self, program: &mut Program, first_seat: u32) {
         let [first, second, third, ..] = ARGUMENTS;
+        let (seated, [last]) = (Register(8), program.labels());
+        program.set_address(seated, &self.map, 0).load(BPF_DW, seated, (seated, SEATED));
         for seat in first_seat..SEATS {
-            program.set(first, In(FRAME)).set_map(second, &self.recorders).set(third, Number(seat as i32));
-            program.call(helper::TAIL_CALL);
+            program.jump_if((seated, BPF_JLT, Number(1 << seat)), last).set(first, In(seated));
+            program.compute(BPF_AND, first, Number(1 << seat)).unless(
+                (first, BPF_JEQ, Number(0)),
+                |program| {
+                    program
+                        .set(first, In(FRAME))
+                        .set_map(second, &self.recorders)
+                        .set(third, Number(seat as i32));
+                    program.call(helper::TAIL_CALL)
+                },
+            );
         }
-        program.load(BPF_H, first, (DESK, NOTES)).compute(BPF_AND, first, Number(PASSES.into()));
+        program.place(last).load(BPF_H, first, (DESK, NOTES)).compute(BPF_AND, first, Number(PASSES.into()));
         program.set(second, Number(0)).publish((DESK, BUSY), second);
         program.compute(BPF_ADD, first, Number(1)).exit(In(first));
     }

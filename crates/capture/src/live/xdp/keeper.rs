@@ -61,7 +61,7 @@ impl Drop for Keeper {
     fn drop(&mut self) {
         let Watch { port, seat, is_stopping, .. } = &*self.watch;
         is_stopping.store(true, Ordering::Release);
-        _ = port.board.recorders.remove_program(seat.number);
+        port.board.remove_recorder(seat.number);
         // That wakes the thread.
         _ = rustix::net::shutdown(&seat.socket, rustix::net::Shutdown::Both);
         _ = self.thread.take().map(JoinHandle::join);
@@ -83,7 +83,7 @@ impl Watch {
             self.seat.answer(self.port.descriptors());
             // An agent that was killed has left its recorder.
             for empty in (0..SEATS).filter_map(|number| Seat::take(self.index, number)) {
-                _ = self.port.board.recorders.remove_program(empty.number);
+                self.port.board.remove_recorder(empty.number);
             }
         }
     }

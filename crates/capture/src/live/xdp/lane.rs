@@ -43,9 +43,10 @@ pub mod state {
     pub const DROPS: i16 = 8;
     pub const CHUNK: i16 = 16;
     pub const SPARE: i16 = 20;
-    pub const COUNT: i16 = 24;
+    /// Where the chunk's next entry belongs.
+    pub const PLACE: i16 = 24;
     /// The chunk's bytes of frames.
-    pub const USED: i16 = 28;
+    pub const USED: i16 = 26;
     pub const WIRE_LEN: i16 = 32;
     pub const KEPT: i16 = 36;
 }
@@ -72,7 +73,14 @@ impl Pool {
         for cpu in 0..cpus {
             let word = |at: i16| state_memory.word(cpu * CPU_BYTES + at as usize);
             word(state::HEAD).store((cpu as u64) << 32, Ordering::Relaxed);
-            word(state::CHUNK).store((cpu as u64) << 32 | cpu as u64, Ordering::Relaxed);
+            for (at, bytes) in [
+                (state::CHUNK, &(cpu as u32).to_ne_bytes()[..]),
+                (state::PLACE, &(FIRST_ENTRY as u16).to_ne_bytes()),
+            ] {
+                let mut whole = [0; 8];
+                whole[..bytes.len()].copy_from_slice(bytes);
+                word(at).store(u64::from_ne_bytes(whole), Ordering::Relaxed);
+            }
         }
         (cpus..count).rev().try_for_each(|chunk| free.push(chunk as u32))?;
         Ok(Pool { chunks, memory, free, states, state_memory })

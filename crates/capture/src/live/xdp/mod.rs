@@ -43,7 +43,7 @@ impl Xdp {
         let seat = seat.ok_or_else(|| io::Error::other(format!("{SEATS} agents capture it already")))?;
         let recorder = recorder::recorder(&port.board, &pool, seat.number).load_as_xdp()?;
         port.board.add_mirror_ports();
-        port.board.recorders.put_program(seat.number, &recorder)?;
+        port.board.put_recorder(seat.number, &recorder)?;
         Ok(Xdp {
             keeper: Keeper::start(&port, seat, index)?,
             memory: Arc::clone(&pool.memory),

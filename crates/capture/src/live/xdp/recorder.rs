@@ -14,14 +14,19 @@ use crate::live::bpf::{
 use crate::live::filter::OTHER_BYTES;
 
 /// So many bytes are copied without a helper, whose call costs as much as all else.
-const INLINE_BYTES: i16 = 192;
+const INLINE_BYTES: i16 = 208;
+/// Every frame with TCP has these words.
+const LEAST_BYTES: i16 = 48;
 
 const LANE: Register = Register(9);
 /// The chunk, and then the place for the frame's bytes.
 const TARGET: Register = Register(8);
+/// The [`state::USED`] and [`state::PLACE`] that the frame has found.
+const USED: Register = ARGUMENTS[3];
+const PLACE: Register = ARGUMENTS[4];
 
 pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
-    let ([first, second, ..], mut program) = (ARGUMENTS, Program::default());
+    let ([first, ..], mut program) = (ARGUMENTS, Program::default());
     let [full, copied, done] = program.labels();
     board.find_desk(program.set(FRAME, In(first)));
     program.set_address(LANE, &pool.states, 0).compute(BPF_ADD, LANE, In(RESULT));
@@ -34,57 +39,52 @@ pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
     find_room(&mut program, pool, full);
     add_entry(&mut program, full);
     copy(&mut program, copied);
-    publish_head(program.place(copied));
-    program.jump(done).place(full).load(BPF_DW, second, (LANE, state::DROPS));
-    program.compute(BPF_ADD, second, Number(1)).publish((LANE, state::DROPS), second);
+    count(program.place(copied), state::HEAD).jump(done);
+    count(program.place(full), state::DROPS);
     board.hand_on(program.place(done), seat + 1);
     program
 }
 
-/// Points `TARGET` to the lane's chunk. It takes a new one if the longest frame would not fit.
+/// Adds one to a word that the reader watches.
+fn count(program: &mut Program, at: i16) -> &mut Program {
+    program.load(BPF_DW, RESULT, (LANE, at)).compute(BPF_ADD, RESULT, Number(1)).publish((LANE, at), RESULT)
+}
+
+/// Points `TARGET` to the lane's chunk, and sets `USED` and `PLACE`. It takes a new chunk if the longest frame would not fit.
 fn find_room(program: &mut Program, pool: &Pool, full: Label) {
     let [first, second, ..] = ARGUMENTS;
-    let look_up = |program: &mut Program| {
+    let look = |program: &mut Program| {
         program.set_map(first, &pool.chunks).set_sum(second, LANE, state::CHUNK.into());
         program
             .call(helper::MAP_LOOKUP_ELEM)
             .jump_if((RESULT, BPF_JEQ, Number(0)), full)
             .set(TARGET, In(RESULT));
+        program.load(BPF_H, USED, (LANE, state::USED)).load(BPF_H, PLACE, (LANE, state::PLACE));
     };
-    look_up(program);
-    program.load(BPF_W, first, (LANE, state::USED)).load(BPF_W, second, (LANE, state::COUNT));
-    program.compute(BPF_LSH, second, Number(ENTRY_BYTES.ilog2() as i32)).compute(BPF_ADD, first, In(second));
-    program.unless((first, BPF_JLE, Number(FIRST_ENTRY as i32 - OTHER_BYTES as i32)), |program| {
+    look(program);
+    program.set_sum(first, USED, OTHER_BYTES as i32).unless((first, BPF_JLE, In(PLACE)), |program| {
         program.set_map(first, &pool.free).set_sum(second, LANE, state::SPARE.into());
         program.call(helper::MAP_POP_ELEM).jump_if((RESULT, BPF_JNE, Number(0)), full);
-        // The old chunk ends in the new one's number, and its own number of frames.
         program.load(BPF_W, first, (LANE, state::SPARE)).store(BPF_W, (LANE, state::CHUNK), In(first));
-        load_head(program).compute(BPF_ADD, TARGET, Number((FIRST_ENTRY + ENTRY_BYTES) as i32));
-        program.store(BPF_DW, (TARGET, 0), In(first));
-        program.store(BPF_W, (LANE, state::COUNT), Number(0)).store(BPF_W, (LANE, state::USED), Number(0));
-        look_up(program);
+        // The old chunk ends in the new one's number, and its own number of frames.
+        program.compute(BPF_LSH, first, Number(32)).load(BPF_DW, second, (LANE, state::HEAD));
+        program.compute(BPF_AND, second, Number(0xffff)).compute(BPF_OR, second, In(first));
+        program.compute(BPF_ADD, TARGET, Number((FIRST_ENTRY + ENTRY_BYTES) as i32));
+        program.store(BPF_DW, (TARGET, 0), In(second)).publish((LANE, state::HEAD), first);
+        program.store(BPF_H, (LANE, state::USED), Number(0));
+        look(program.store(BPF_H, (LANE, state::PLACE), Number(FIRST_ENTRY as i32)));
         program
     });
 }
 
 /// Writes the frame's entry, bounds `KEPT`, and moves `TARGET` to where the bytes belong.
 fn add_entry(program: &mut Program, full: Label) {
-    let [entry, used, _, word, count] = ARGUMENTS;
-    program.load(BPF_W, used, (LANE, state::USED));
-    // It never is, but the kernel wants that proved.
-    program.jump_if((used, BPF_JGT, Number(CHUNK_BYTES as i32 - OTHER_BYTES as i32 - 8)), full);
-    program.load(BPF_W, count, (LANE, state::COUNT)).set_sum(word, count, 1).store(
-        BPF_W,
-        (LANE, state::COUNT),
-        In(word),
-    );
-    program.compute(BPF_LSH, count, Number(ENTRY_BYTES.ilog2() as i32)).set(word, Number(FIRST_ENTRY as i32));
-    program.compute(BPF_SUB, word, In(count)).compute(
-        BPF_AND,
-        word,
-        Number((CHUNK_BYTES - ENTRY_BYTES) as i32),
-    );
-    program.set(entry, In(TARGET)).compute(BPF_ADD, entry, In(word)).compute(BPF_ADD, TARGET, In(used));
+    let [entry, word, ..] = ARGUMENTS;
+    // Neither changes anything, but the kernel wants the bounds proved.
+    program.jump_if((USED, BPF_JGT, Number(CHUNK_BYTES as i32 - OTHER_BYTES as i32)), full);
+    program.compute(BPF_AND, PLACE, Number((CHUNK_BYTES - ENTRY_BYTES) as i32));
+    program.set(entry, In(TARGET)).compute(BPF_ADD, entry, In(PLACE)).compute(BPF_ADD, TARGET, In(USED));
+    program.compute(BPF_SUB, PLACE, Number(ENTRY_BYTES as i32)).store(BPF_H, (LANE, state::PLACE), In(PLACE));
 
     program.load(BPF_DW, word, (DESK, gate::STAMP)).store(BPF_DW, (entry, entry::STAMP), In(word));
     program.load(BPF_W, word, (LANE, state::WIRE_LEN)).store(BPF_W, (entry, entry::WIRE_LEN), In(word));
@@ -94,12 +94,12 @@ fn add_entry(program: &mut Program, full: Label) {
     }
     program.load(BPF_H, word, (DESK, gate::NOTES)).compute(BPF_LSH, word, Number(NOTES_SHIFT));
     program.compute(BPF_OR, word, In(KEPT)).store(BPF_H, (entry, entry::LEN_AND_NOTES), In(word));
-    program.store(BPF_H, (entry, entry::START), In(used)).set_sum(word, KEPT, 7).compute(
+    program.store(BPF_H, (entry, entry::START), In(USED)).set_sum(word, KEPT, 7).compute(
         BPF_AND,
         word,
         Number(!7),
     );
-    program.compute(BPF_ADD, word, In(used)).store(BPF_W, (LANE, state::USED), In(word));
+    program.compute(BPF_ADD, word, In(USED)).store(BPF_H, (LANE, state::USED), In(word));
 }
 
 /// Copies at least `KEPT` bytes to `TARGET`. What goes beyond them is overwritten by the next frame.
@@ -107,14 +107,17 @@ fn copy(program: &mut Program, copied: Label) {
     let ([data, end, _, word, _], [by_helper]) = (ARGUMENTS, program.labels());
     let mut tails = Vec::new();
     load_bounds(program, [data, end]).jump_if((KEPT, BPF_JGT, Number(INLINE_BYTES.into())), by_helper);
+    program.jump_if_short([data, end], LEAST_BYTES.into(), by_helper);
     for at in (0..INLINE_BYTES).step_by(8) {
         // Few tests mean few wrong guesses of the processor's.
-        if at >= 96 && at % 32 == 0 {
+        if at >= 88 && at % 24 == 16 {
             program.jump_if((KEPT, BPF_JLE, Number(at.into())), copied);
         }
-        let [tail] = program.labels();
-        tails.push((at, tail));
-        program.jump_if_short([data, end], (at + 8).into(), tail);
+        if at >= LEAST_BYTES {
+            let [tail] = program.labels();
+            tails.push((at, tail));
+            program.jump_if_short([data, end], (at + 8).into(), tail);
+        }
         program.load(BPF_DW, word, (data, at)).store(BPF_DW, (TARGET, at), In(word));
     }
     program.jump(copied);
@@ -131,15 +134,4 @@ fn copy(program: &mut Program, copied: Label) {
     let [first, second, third, fourth, _] = ARGUMENTS;
     program.place(by_helper).jump_if((KEPT, BPF_JLT, Number(1)), copied).set(fourth, In(KEPT));
     program.set(first, In(FRAME)).set(second, Number(0)).set(third, In(TARGET)).call(helper::XDP_LOAD_BYTES);
-}
-
-/// Puts the lane's chunk and number of frames into the first argument, in the form of a [`state::HEAD`].
-fn load_head(program: &mut Program) -> &mut Program {
-    let [head, count, ..] = ARGUMENTS;
-    program.load(BPF_W, head, (LANE, state::CHUNK)).compute(BPF_LSH, head, Number(32));
-    program.load(BPF_W, count, (LANE, state::COUNT)).compute(BPF_OR, head, In(count))
-}
-
-fn publish_head(program: &mut Program) {
-    load_head(program).publish((LANE, state::HEAD), ARGUMENTS[0]);
 }
