@@ -4,6 +4,7 @@ mod abandoning;
 mod agents;
 mod analyze;
 mod answers;
+mod capture_faults;
 mod certificates;
 mod clocks;
 mod commands;
