@@ -1,4 +1,4 @@
-//! Times a live tap behind its interface, on as many cores as it may use: frames go from memory through the clock guard
+//! Times a live tap behind its interface, on as many cores as it may use: frames go from memory through a live feed
 //! into batches. The profile's first tap is played over and over.
 //!
 //!     cargo build --release -p crosstap-agent --example crew_speed
@@ -7,7 +7,7 @@
 use std::time::Instant;
 
 use crosstap_agent::Crew;
-use crosstap_feed::ClockGuard;
+use crosstap_feed::{LiveFeed, LiveSettings, Round};
 use crosstap_packet::Frame;
 use crosstap_protocol::clock::{ClockReading, Estimate};
 use crosstap_slice::Sharding;
@@ -49,8 +49,9 @@ fn main() -> anyhow::Result<()> {
 
     let (start, crew) = (profile.start(), Crew::for_this_host()?);
     let sharding = Sharding::new([7; 16], 1024);
-    let mut guard = ClockGuard::new(sharding, 2 * SECOND, SECOND / 4, true_clocks(start), start);
-    guard.set_sealing_threads(Crew::spare_cores());
+    let settings = LiveSettings::new(sharding, 2 * SECOND, SECOND / 4);
+    let settings = LiveSettings { sealing_threads: Crew::spare_cores(), ..settings };
+    let mut live = LiveFeed::new(settings, true_clocks(start), start);
     let (began, began_cpu_ns, mut batched) = (Instant::now(), cpu_ns(), 0);
     let mut warm_since = began;
     for lap in 0..LAPS {
@@ -68,19 +69,23 @@ fn main() -> anyhow::Result<()> {
                 })
             };
             let end = round[round.len() - 1].time + shift;
-            guard.handle_clocks(true_clocks(end));
+            live.handle_clocks(true_clocks(end));
             match &crew {
-                Some(crew) => crew.push(&mut guard, round.len(), some),
-                None => guard.push_all(some(0..round.len())),
+                Some(crew) => crew.push(&mut live, round.len(), some),
+                None => live.handle_round(Round::of(some(0..round.len()))),
             }
-            guard.advance(end);
-            batched +=
-                guard.poll_delivery().iter().flat_map(|it| &it.batches).map(|it| it.packets()).sum::<u64>();
+            live.handle_round(Round::reaching(end));
+            batched += live
+                .poll_output(u64::MAX)
+                .iter()
+                .flat_map(|it| &it.batches)
+                .map(|it| it.packets())
+                .sum::<u64>();
         }
     }
     let warm_rate =
         ((LAPS - FIRST_LAPS) * frames.len() as u64) as f64 / warm_since.elapsed().as_secs_f64() / 1e6;
-    batched += guard.close().batches.iter().map(|batch| batch.packets()).sum::<u64>();
+    batched += live.close().batches.iter().map(|batch| batch.packets()).sum::<u64>();
     anyhow::ensure!(batched == LAPS * frames.len() as u64, "only {batched} packets are in the batches");
     let rate = batched as f64 / began.elapsed().as_secs_f64() / 1e6;
     let [all_ns, own_ns] =

@@ -41,8 +41,8 @@ impl PrescanReader for IntoBlocks {
 
     fn finish(&self, tap: &CapturedTap, mut feed: FeedBuilder<TapQueue>) -> Option<Inlet> {
         feed.flush();
-        feed.batcher.finish();
-        (feed.batcher.held_bytes() <= tap.plain_bytes() as usize + READER_BYTES).then(|| Inlet::with(feed))
+        feed.cutter.finish();
+        (feed.cutter.held_bytes() <= tap.plain_bytes() as usize + READER_BYTES).then(|| Inlet::with(feed))
     }
 }
 
@@ -67,14 +67,11 @@ fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> TapInp
                         inlet.frames(burst.at_most(frames).before(before));
                     }
                     CaptureEvent::Frame(frame, restamped) => inlet.frame(frame, restamped),
-                    CaptureEvent::Gap(gap) => {
-                        inlet.feed.flush();
-                        inlet.gaps().push(gap);
-                    }
+                    CaptureEvent::Gap(gap) => inlet.feed.gaps.lose(gap),
                     CaptureEvent::Fault(fault) => inlet.faults.push(fault),
                     CaptureEvent::End(end) => {
                         inlet.covers_until = end.covers_until;
-                        inlet.gaps().extend(end.missing_from.map(|from| from..CaptureTime::MAX));
+                        inlet.feed.gaps.lose(end.missing_from.unwrap_or(CaptureTime::MAX)..CaptureTime::MAX);
                     }
                 }
                 !inlet.is_full()

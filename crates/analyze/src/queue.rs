@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::Packet;
-use crosstap_slice::{ClosedStep, Cutter, Grid, LostDirection, OpenStep, SkippedTunnels, StepSize, WINDOW};
-use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
+use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, StepSize, WINDOW};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use crate::block::{TapBlock, sharding};
 use crate::portion::{Items, Portion};
@@ -53,20 +53,14 @@ pub struct TapQueue {
     first: Option<CaptureTime>,
     /// Nothing before this time is still to be sealed.
     watermark: CaptureTime,
-    /// See [`Cutter::settle`].
-    settled: CaptureTime,
     /// Rounds may go this far, whatever has come into doubt since.
-    released: CaptureTime,
+    pub released: CaptureTime,
     step: Range<CaptureTime>,
     /// How capture time is cut into steps. It is set before the first packet.
     pub steps: Option<Steps>,
     quota: ReadQuota,
     /// Once the quota is used up, the time that the tap still reads on to have settled.
     full_at: Option<CaptureTime>,
-    pub has_shown_gap: bool,
-    pub gaps: Vec<Range<CaptureTime>>,
-    pub skipped_tunnels: SkippedTunnels,
-    pub lost_directions: Vec<LostDirection>,
 }
 
 impl TapQueue {
@@ -81,16 +75,11 @@ impl TapQueue {
             items_end: CaptureTime::ZERO,
             first: None,
             watermark: CaptureTime::ZERO,
-            settled: CaptureTime::MAX,
             released: CaptureTime::ZERO,
             step: CaptureTime::ZERO..CaptureTime::ZERO,
             steps: None,
             quota: ReadQuota::default(),
             full_at: Some(CaptureTime::ZERO),
-            has_shown_gap: false,
-            gaps: Vec::new(),
-            skipped_tunnels: SkippedTunnels::default(),
-            lost_directions: Vec::new(),
         }
     }
 
@@ -102,15 +91,15 @@ impl TapQueue {
         self.full_at = is_full.then_some(self.watermark.min(quota.until));
     }
 
+    /// All gaps before `vouched` are known.
     #[inline]
-    pub fn is_full(&self) -> bool {
-        self.full_at.is_some_and(|time| time <= self.settled)
+    pub fn is_full(&self, vouched: CaptureTime) -> bool {
+        self.full_at.is_some_and(|time| time <= vouched)
     }
 
-    /// Every item before this time is in a block, and every gap is known.
-    #[inline]
-    pub fn watermark(&self) -> CaptureTime {
-        self.watermark.min(self.settled).max(self.released)
+    /// Lets rounds go as far as every item is in a block, and every gap is known.
+    pub fn release(&mut self, vouched: CaptureTime) {
+        self.released = self.released.max(self.watermark.min(vouched));
     }
 
     /// Seals the open block if the quota leaves it no room. Returns how many packets may come before the next call.
@@ -207,30 +196,5 @@ impl Cutter for TapQueue {
         }
         self.full_at = self.full_at.or(is_full.then_some(self.watermark));
         self.step.clone()
-    }
-
-    /// Every truncated frame is a gap, so those within a second are joined. No record or report tells them apart.
-    fn add_gap(&mut self, gap: Range<CaptureTime>) {
-        self.has_shown_gap = true;
-        let is_near = |last: &&mut Range<CaptureTime>| {
-            gap.start < last.end.saturating_add(SECOND) && last.start <= gap.end
-        };
-        match self.gaps.last_mut().filter(is_near) {
-            Some(last) => *last = last.start.min(gap.start)..last.end.max(gap.end),
-            None => self.gaps.push(gap),
-        }
-    }
-
-    #[inline(always)]
-    fn settle(&mut self, until: CaptureTime) {
-        (self.released, self.settled) = (self.watermark(), until);
-    }
-
-    fn add_lost_direction(&mut self, lost: LostDirection) {
-        lost.add_to(&mut self.lost_directions);
-    }
-
-    fn add_skipped_tunnel(&mut self, time: CaptureTime) {
-        self.skipped_tunnels.add(time);
     }
 }

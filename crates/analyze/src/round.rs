@@ -28,7 +28,7 @@ pub struct Round {
     pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// The gaps of one direction.
     pub lost_directions: Vec<(TapId, Range<CaptureTime>)>,
-    /// See [`SkippedTunnels`](crosstap_slice::SkippedTunnels).
+    /// See [`Batch::tunnels`](crosstap_slice::Batch::tunnels).
     pub tunnels: Vec<Range<CaptureTime>>,
     pub clock_moves: Vec<(TapId, ClockMove)>,
     /// No later round has an item before this time. In the last round, the end of the feeds.
@@ -54,14 +54,14 @@ impl Round {
         previous: CaptureTime,
     ) -> Round {
         for (id, tap) in (0..).zip(&mut *taps) {
-            for lost in tap.inlet.queue().lost_directions.drain(..) {
+            for lost in tap.inlet.feed.gaps.take_lost_directions() {
                 lost_directions.handle_loss(id, &lost, lost.span.start);
             }
         }
         let slowest = (0..).zip(&*taps).filter_map(|(id, tap)| Some((tap.watermark()?, id))).min();
         let end = taps
             .iter()
-            .map(|tap| tap.inlet.end().max(tap.inlet.feed.batcher.skipped_tunnels.end()))
+            .map(|tap| tap.inlet.end().max(tap.inlet.feed.gaps.tunnels_end()))
             .max()
             .unwrap_or(CaptureTime::ZERO);
         let due = lost_directions.next_due().map(|due| due.max(previous));
@@ -77,10 +77,10 @@ impl Round {
                 tap.inlet.queue().take_before(horizon.saturating_add(u64::from(id <= last_id) * MICROSECOND));
             portions
                 .extend(taken.into_iter().map(|portion| (steps.at(portion.span.start).start, id, portion)));
-            round.tunnels.extend(tap.inlet.queue().skipped_tunnels.take_before(CaptureTime::MAX));
+            round.tunnels.extend(tap.inlet.feed.gaps.take_tunnels().iter());
             let begun = std::iter::from_fn(|| tap.clock_moves.pop_front_if(|own| own.span.start <= horizon));
             round.clock_moves.extend(begun.map(|own| (id, own)));
-            round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
+            round.gaps.extend(tap.inlet.feed.gaps.take_gaps().iter().map(|gap| (id, gap)));
         }
         round.lost_directions = lost_directions.gaps(0, horizon);
         portions.sort_by_key(|&(step, ..)| step);

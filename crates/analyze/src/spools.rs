@@ -52,7 +52,8 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
         step: Vec::new().into_iter(),
     };
     let mut tap = TapInput::new(name, move |inlet| spools.read(inlet));
-    (*tap.inlet.gaps(), tap.inlet.faults) = (gaps, faults);
+    gaps.into_iter().for_each(|gap| tap.inlet.feed.gaps.lose(gap));
+    tap.inlet.faults = faults;
     Ok(tap)
 }
 
@@ -118,7 +119,7 @@ impl Spools {
                 }
                 Err(error) => {
                     inlet.faults.push(error);
-                    inlet.gaps().push(step_start..entry.to);
+                    inlet.feed.gaps.lose(step_start..entry.to);
                 }
             }
         }

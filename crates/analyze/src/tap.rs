@@ -1,9 +1,8 @@
 //! A tap's source, and where it puts what it reads.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
-use crosstap_feed::{FeedBuilder, ParseCounters};
+use crosstap_feed::{FeedBuilder, ParseCounters, Round};
 use crosstap_packet::{Frame, Marks, Packet};
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND, SignedMicros};
@@ -54,7 +53,7 @@ impl TapInput {
 
     /// Every item before this time is in a block. `None` once the source has ended.
     pub(crate) fn watermark(&self) -> Option<CaptureTime> {
-        self.source.as_ref().map(|_| self.inlet.feed.batcher.watermark())
+        self.source.as_ref().map(|_| self.inlet.feed.cutter.released)
     }
 
     pub(crate) fn read(&mut self, quota: ReadQuota) {
@@ -67,6 +66,7 @@ impl TapInput {
                 self.close();
             }
         }
+        self.inlet.feed.cutter.release(self.inlet.feed.gaps.vouched());
     }
 
     /// Gives up the rest of the source, which becomes a gap.
@@ -86,14 +86,14 @@ impl TapInput {
         self.source = None;
         self.inlet.feed.flush();
         self.inlet.queue().finish();
-        if self.inlet.queue().has_shown_gap {
+        if self.inlet.feed.has_shown_gap {
             let name = &self.name;
             tracing::warn!(
                 "tap {name} went dark or has truncated frames, or its mirror lost some, so records of those times are partial"
             );
         }
         if let Some(from) = self.inlet.lost_since.take() {
-            self.inlet.gaps().push(from..CaptureTime::MAX);
+            self.inlet.feed.gaps.lose(from..CaptureTime::MAX);
         }
     }
 }
@@ -124,27 +124,27 @@ impl Inlet {
 
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.feed.batcher.is_full()
+        self.feed.cutter.is_full(self.feed.gaps.vouched())
     }
 
     /// `restamped` says that the frame's time is a stand-in.
     #[inline]
     pub fn frame(&mut self, frame: &Frame, restamped: bool) {
-        self.feed.push(frame, restamped);
+        self.feed.handle_round(Round::single(frame, restamped));
         self.check();
     }
 
     /// Takes frames that have their true times, faster than one by one.
     #[inline]
     pub fn frames<'f>(&mut self, frames: impl Iterator<Item = Frame<'f>>) {
-        self.feed.push_all(frames);
+        self.feed.handle_round(Round::plain(frames));
         self.check();
     }
 
     /// How many frames it can take without getting full before the last, and before what time.
     #[inline]
     pub(crate) fn room(&self) -> (u64, CaptureTime) {
-        (self.check_at_packets.saturating_sub(self.counters().packets), self.feed.batcher.window_end())
+        (self.check_at_packets.saturating_sub(self.counters().packets), self.feed.cutter.window_end())
     }
 
     /// Adds a packet that was parsed elsewhere.
@@ -186,7 +186,7 @@ impl Inlet {
         self.check_at_packets = packets + self.queue().check_room(restamped < packets) as u64;
         if let Some(from) = self.lost_since.take() {
             let end = self.end();
-            self.gaps().push(from..end);
+            self.feed.gaps.lose(from..end);
         }
     }
 
@@ -196,14 +196,10 @@ impl Inlet {
 
     /// One past the newest packet's time; zero if there was none.
     pub(crate) fn end(&self) -> CaptureTime {
-        self.feed.batcher.end()
+        self.feed.cutter.end()
     }
 
     pub(crate) fn queue(&mut self) -> &mut TapQueue {
-        &mut self.feed.batcher
-    }
-
-    pub(crate) fn gaps(&mut self) -> &mut Vec<Range<CaptureTime>> {
-        &mut self.queue().gaps
+        &mut self.feed.cutter
     }
 }

@@ -113,6 +113,13 @@ impl LostDirections {
             Some(_) => (ONSET, ONSET + FIRST_COUNT),
             None => (Micros::ZERO, LostDirection::TOLD_WITHIN),
         };
+        // A tap's only mirror may tell of it a moment before the whole tap does.
+        let is_whole_taps = |known: &Inquiry| {
+            lost.both_ways_percent.is_some() && known.both_ways_percent.is_none() && known.part.is_new()
+        };
+        if self.0.get(&(tap, lost.span.start)).is_some_and(is_whole_taps) {
+            self.0.remove(&(tap, lost.span.start));
+        }
         let inquiry = self.0.entry((tap, lost.span.start)).or_insert(Inquiry {
             span: start..start,
             both_ways_percent: lost.both_ways_percent,

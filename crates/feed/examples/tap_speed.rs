@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use crosstap_feed::FeedBuilder;
+use crosstap_feed::{FeedBuilder, Round};
 use crosstap_packet::Frame;
 use crosstap_slice::Sharding;
 use crosstap_testkit::thread_cpu_time;
@@ -94,8 +94,8 @@ fn measure(name: &str, bursts: &[Wrapped], shards: u16) -> anyhow::Result<()> {
             timed(&mut logging, || push(&mut feed, &near));
         }
         let batches = timed(&mut sealing, || {
-            feed.batcher.advance(bursts[0].frames[0].0 + (step + 1) * STEP);
-            Vec::from_iter(std::iter::from_fn(|| feed.batcher.poll_batch()))
+            feed.skip_to(bursts[0].frames[0].0 + (step + 1) * STEP);
+            Vec::from_iter(std::iter::from_fn(|| feed.poll_batch()))
         });
         ensure!(
             batches.iter().map(|batch| batch.packets()).sum::<u64>() == packets as u64,
@@ -117,7 +117,7 @@ fn measure(name: &str, bursts: &[Wrapped], shards: u16) -> anyhow::Result<()> {
 
 #[inline(never)]
 fn push(feed: &mut FeedBuilder, wrapped: &Wrapped) {
-    feed.push_all(wrapped.frames());
+    feed.handle_round(Round::plain(wrapped.frames()));
 }
 
 /// Frames one after another, as in a capture's buffer.

@@ -132,12 +132,12 @@ impl PlainStretch {
 }
 
 impl<C: Cutter> FeedBuilder<C> {
-    /// Takes one of the stretches of `parsed`, as [`push_all`](Self::push_all) would its frames. If it returns false, it
+    /// Takes one of the stretches of `parsed`, as it would a round of its frames. If it returns false, it
     /// has taken nothing, and needs the frames.
     pub fn push_stretch(&mut self, parsed: &ParsedAhead, stretch: &PlainStretch) -> bool {
         let (packets, (first, last)) = (stretch.packets.clone(), stretch.span.clone().into_inner());
         let skipped = stretch.frames.len() - packets.len();
-        let open = self.batcher.open_step().free_places().0;
+        let open = self.cutter.open_step().free_places().0;
         let is_taken = (open.contains(&first) && open.contains(&last))
             && self.mirror_order.released().is_none()
             && self.sources.pass_stretch(stretch, packets.clone().map(|at| parsed.parcel.packet(at)));
@@ -148,7 +148,7 @@ impl<C: Cutter> FeedBuilder<C> {
                 self.sources.stations = stretch.stations;
                 let last = || (parsed.parcel.packet(packets.end - 1), stretch.last_packet, stretch.stations);
                 self.sources.sides.handle_packets(packets.len(), last);
-                self.batcher.open_step().accept_all(&parsed.parcel, packets, first..=stretch.last_packet);
+                self.cutter.open_step().accept_all(&parsed.parcel, packets, first..=stretch.last_packet);
             }
         }
         is_taken

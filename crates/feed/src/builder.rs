@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crosstap_packet::{
-    BusiestTunnels, Erspan, Frame, FrameNotes, Parsed, Parser, Skip, SkipCounts, Stations, TrafficSource,
-    capture_hosts, tunnel_ends,
+    BusiestTunnels, Erspan, Frame, FrameNotes, LiveFrame, Parsed, Parser, Skip, SkipCounts, Stations,
+    TrafficSource, capture_hosts, tunnel_ends,
 };
-use crosstap_slice::{Batcher, Cutter, Fill, Grid, Sharding, Slack, WINDOW};
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
+use crosstap_slice::{Batch, Batcher, Cutter, Fill, Grid, Slack, WINDOW};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ use crate::darkness::Routine;
 use crate::mirror_order::{HeldPacket, MirrorOrder};
 use crate::overlay::Overlay;
 use crate::sources::Sources;
+use crate::{GapLog, Loss, Round, Witness};
 
 /// What became of a tap's frames.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,8 +43,8 @@ impl ParseCounters {
     }
 }
 
-/// Turns one tap's frames into batches, and watches for darkness. Push frames and advance here. At the end,
-/// [`flush`](Self::flush) it. Finish and poll on `batcher`.
+/// Turns one tap's rounds into the steps of a [`Cutter`], and their gaps. With a [`Batcher`], [poll](Self::poll_batch)
+/// its batches here.
 pub struct FeedBuilder<C = Batcher> {
     parser: Parser,
     pub(crate) counters: ParseCounters,
@@ -52,62 +53,20 @@ pub struct FeedBuilder<C = Batcher> {
     pub(crate) mirror_order: MirrorOrder,
     /// The time of the frames with an unknown link type that are no gap yet, because the tap has shown no TCP.
     unknown_link: Option<Range<CaptureTime>>,
-    /// Up to here the batcher knows whether a direction is lost.
+    /// Up to here the log knows whether a direction is lost.
     told_until: CaptureTime,
     is_one_sided: bool,
-    pub batcher: C,
-}
-
-impl FeedBuilder {
-    pub fn new(sharding: Sharding, step: Micros) -> FeedBuilder {
-        FeedBuilder::with(Batcher::new(sharding, step))
-    }
-
-    /// Says that every frame before `now` has been pushed. The batches stop short of a silence that may
-    /// yet turn out to be darkness, and of frames that wait to be put in order. Returns whether the tap is dark.
-    pub fn advance(&mut self, now: CaptureTime) -> bool {
-        self.release_due(now);
-        let verdict = self.sources.at(now, self.batcher.open_step().sorter.activity());
-        self.declare_darkness();
-        self.tell_lost_direction(now);
-        self.batcher.settle(verdict.settled);
-        self.batcher.advance(verdict.settled.min(self.mirror_order.released().unwrap_or(now)));
-        verdict.is_dark
-    }
-
-    /// Takes the [owing sources](Self::owing_sources) of the feed before this one, which `began` at this time.
-    pub fn inherit_sources(&mut self, sources: &BTreeSet<TrafficSource>, began: CaptureTime) {
-        self.sources.inherit(sources, began, self.batcher.open_step().sorter.activity());
-    }
-
-    /// The sources whose silence is darkness, and [`TrafficSource::Any`] if one is dark at this time.
-    pub fn owing_sources(&mut self, now: CaptureTime) -> BTreeSet<TrafficSource> {
-        self.sources.owing(now, self.batcher.open_step().sorter.activity())
-    }
-
-    /// Whether any source's silence is darkness.
-    pub fn is_owing(&mut self, now: CaptureTime) -> bool {
-        self.owing_sources(now).iter().any(TrafficSource::has_frames)
-    }
-
-    /// Stops expecting the sources that are dark or drained at this time.
-    pub fn forget_dark_sources(&mut self, now: CaptureTime) {
-        self.sources.forgive(now, self.batcher.open_step().sorter.activity());
-    }
-
-    /// For each source that has shown a frame, the time of the first.
-    pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
-        self.sources.first_frames()
-    }
-
-    /// The time of the last such frame of any source, or zero.
-    pub fn last_frame(&self) -> CaptureTime {
-        self.sources.spans().fold(CaptureTime::ZERO, |last, (_, span)| last.max(span.end))
-    }
+    is_dark: bool,
+    /// The frames have shown a gap, whatever the capture has told.
+    pub has_shown_gap: bool,
+    pub gaps: GapLog,
+    pub cutter: C,
+    /// It has left the batcher, and waits for its gaps.
+    pub(crate) next_batch: Option<Batch>,
 }
 
 impl<C: Cutter> FeedBuilder<C> {
-    pub fn with(batcher: C) -> FeedBuilder<C> {
+    pub fn with(cutter: C) -> FeedBuilder<C> {
         FeedBuilder {
             parser: Parser::to_depth(0),
             counters: ParseCounters::default(),
@@ -117,7 +76,12 @@ impl<C: Cutter> FeedBuilder<C> {
             unknown_link: None,
             told_until: CaptureTime::ZERO,
             is_one_sided: false,
-            batcher,
+            is_dark: false,
+            has_shown_gap: false,
+            // No record or report tells apart gaps within a second.
+            gaps: GapLog::new(SECOND),
+            cutter,
+            next_batch: None,
         }
     }
 
@@ -131,30 +95,87 @@ impl<C: Cutter> FeedBuilder<C> {
         self.sources.may_have_hosts_frames = false;
     }
 
-    /// `restamped` says that the frame's time is a stand-in.
     #[inline(always)]
-    pub fn push(&mut self, frame: &Frame, restamped: bool) {
-        if restamped {
-            self.push_noted(frame, FrameNotes { restamped, ..FrameNotes::default() })
-        } else {
-            self.push_all(std::iter::once(*frame))
+    pub fn handle_round<'f>(&mut self, round: Round<impl Iterator<Item = LiveFrame<'f>>>) {
+        let Round { loss, mut frames, interface, reached, vouched } = round;
+        match loss {
+            Some(Loss::During(gap)) => self.gaps.lose(gap),
+            Some(Loss::Before(time)) => {
+                self.gaps.lose(self.gaps.marked_until()..time.max(self.cutter.earliest() + MICROSECOND))
+            }
+            None => {}
         }
+        while frames.size_hint().1 != Some(0) {
+            let mut other = None;
+            if interface.is_some() {
+                other = frames.next();
+            } else {
+                let plain = frames.by_ref().map_while(|(frame, notes)| {
+                    if notes != FrameNotes::default() {
+                        other = Some((frame, notes));
+                        return None;
+                    }
+                    Some(frame)
+                });
+                self.take_plain_showing(plain, |_, _| ());
+            }
+            let Some((frame, notes)) = other else { break };
+            self.take_noted(&frame, notes, interface);
+        }
+        reached.into_iter().for_each(|now| self.advance(now));
+        vouched.into_iter().for_each(|time| self.gaps.vouch(Witness::Capture, time));
     }
 
-    /// Takes frames that have their true times.
-    #[inline(always)]
-    pub fn push_all<'f>(&mut self, frames: impl Iterator<Item = Frame<'f>>) {
-        self.push_all_showing(frames, |_, _| ());
+    /// The steps stop short of a silence that may yet turn out to be darkness, and of frames that wait to be put in order.
+    fn advance(&mut self, now: CaptureTime) {
+        self.release_due(now);
+        let verdict = self.sources.at(now, self.cutter.open_step().sorter.activity());
+        self.declare_darkness();
+        self.tell_lost_direction(now);
+        self.gaps.vouch(Witness::Darkness, verdict.settled);
+        self.cutter.advance(verdict.settled.min(self.mirror_order.released().unwrap_or(now)));
+        self.is_dark = verdict.is_dark;
     }
 
-    /// As [`push_all`](Self::push_all), and it shows `each` every packet with its frame's time.
+    /// Whether a busy source had fallen silent, and its TCP was not back, by the last time that a round reached.
+    pub fn is_dark(&self) -> bool {
+        self.is_dark
+    }
+
+    /// Takes the [owing sources](Self::owing_sources) of the feed before this one, which `began` at this time.
+    pub fn inherit_sources(&mut self, sources: &BTreeSet<TrafficSource>, began: CaptureTime) {
+        self.sources.inherit(sources, began, self.cutter.open_step().sorter.activity());
+        self.declare_darkness();
+    }
+
+    /// The sources whose silence is darkness, and [`TrafficSource::Any`] if one is dark at this time.
+    pub fn owing_sources(&mut self, now: CaptureTime) -> BTreeSet<TrafficSource> {
+        self.sources.owing(now, self.cutter.open_step().sorter.activity())
+    }
+
+    /// Stops expecting the sources that are dark or drained at this time.
+    pub fn forget_dark_sources(&mut self, now: CaptureTime) {
+        self.sources.forgive(now, self.cutter.open_step().sorter.activity());
+    }
+
+    /// For each source that has shown a frame, the time of the first.
+    pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
+        self.sources.first_frames()
+    }
+
+    /// The time of the last such frame of any source, or zero.
+    pub fn last_frame(&self) -> CaptureTime {
+        self.sources.spans().fold(CaptureTime::ZERO, |last, (_, span)| last.max(span.end))
+    }
+
+    /// As a round of plain frames, and it shows `each` every packet with its frame's time.
     #[inline(always)]
-    pub fn push_all_showing<'f>(
+    pub fn take_plain_showing<'f>(
         &mut self,
         frames: impl Iterator<Item = Frame<'f>>,
         each: impl FnMut(&Parsed, CaptureTime),
     ) {
-        dispatch!(self.batcher.open_step().sorter.level, simd => self.push_with(simd, frames, each));
+        dispatch!(self.cutter.open_step().sorter.level, simd => self.push_with(simd, frames, each));
     }
 
     /// Plain frames that come in order, in the open window and after no silence, go through a loop that keeps all it
@@ -168,7 +189,7 @@ impl<C: Cutter> FeedBuilder<C> {
     ) {
         let has_hosts = !capture_hosts().is_empty();
         loop {
-            let (open, origin, places) = self.batcher.open_step().free_places();
+            let (open, origin, places) = self.cutter.open_step().free_places();
             let until_sample = self.sources.sides.until_sample();
             let (is_sampled, room) = (until_sample <= places.len(), until_sample.min(places.len()));
             let places = &mut places[..room];
@@ -231,7 +252,7 @@ impl<C: Cutter> FeedBuilder<C> {
                 self.counters.packets += taken as u64;
                 let stations = self.sources.stations;
                 self.sources.sides.handle_packets(taken, || (places[taken - 1], last_packet, stations));
-                self.batcher.open_step().accept_many(taken, last_packet);
+                self.cutter.open_step().accept_many(taken, last_packet);
             }
             self.declare_darkness();
             match interruption {
@@ -256,28 +277,24 @@ impl<C: Cutter> FeedBuilder<C> {
     ) {
         let outcome = self.take(&Frame { time, link_type, wire_len, data }, FrameNotes::default(), None);
         if outcome.is_ok() {
-            each(self.batcher.next_place(), time);
+            each(self.cutter.next_place(), time);
         }
         self.pass_on(time, outcome, Slack::NONE);
     }
 
     /// Takes any frame. If offload has merged it, each of its segments counts as a frame of its own.
-    pub fn push_noted(&mut self, frame: &Frame, notes: FrameNotes) {
-        self.push_from(frame, notes, None)
-    }
-
-    /// The same, and it names the frame's `interface` if the tap has several.
-    pub fn push_from(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
+    #[inline(never)]
+    pub(crate) fn take_noted(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
         let outcome = self.take(frame, notes, interface);
         let slack = Slack::of(notes);
         let (Ok(()), Some(segment_len)) = (outcome, notes.segment_len) else {
             return self.pass_on(frame.time, outcome, slack);
         };
-        let parsed = *self.batcher.next_place();
+        let parsed = *self.cutter.next_place();
         for (packet, index) in parsed.packet(frame.time).split(segment_len).zip(0..) {
             self.counters.packets += u64::from(index > 0);
             self.counters.restamped += u64::from(index > 0 && notes.restamped);
-            let place = self.batcher.next_place();
+            let place = self.cutter.next_place();
             place.flow = parsed.flow;
             place.set_segment(&packet.segment);
             // The kernel merges nothing under a GRE sequence number, so these need no order.
@@ -291,7 +308,7 @@ impl<C: Cutter> FeedBuilder<C> {
     fn take(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) -> Result<(), Skip> {
         let time = frame.time;
         self.release_due(time);
-        let packet = self.batcher.next_place();
+        let packet = self.cutter.next_place();
         let outcome = self.parser.walk_into(frame, packet);
         let is_hosts = notes.is_hosts || frame.is_marked_as_hosts();
         let plain = if is_hosts { TrafficSource::Host } else { TrafficSource::Port };
@@ -347,23 +364,23 @@ impl<C: Cutter> FeedBuilder<C> {
 
     #[inline(always)]
     fn judge_time(&mut self, time: CaptureTime, vouches: bool, is_packet: bool) {
-        // A look at the activity, and a gap, may both move the next place.
-        let packet = *self.batcher.next_place();
+        // A look at the activity may move the next place.
+        let packet = *self.cutter.next_place();
         if is_packet && (!vouches || self.parser.way().erspan.is_some()) {
-            self.sources.part_from_sorter(|| self.batcher.open_step().sorter.activity());
+            self.sources.part_from_sorter(|| self.cutter.open_step().sorter.activity());
         }
         if vouches {
             self.sources.handle_port_frame(time, is_packet.then_some(&packet), || {
-                self.batcher.open_step().sorter.activity()
+                self.cutter.open_step().sorter.activity()
             });
         }
-        let verdict = self.sources.at_frame(time, || self.batcher.open_step().sorter.activity());
+        let verdict = self.sources.at_frame(time, || self.cutter.open_step().sorter.activity());
         let unknown = self.unknown_link.take_if(|_| self.counters.packets > 0);
         self.sources.gaps.extend(unknown);
         self.declare_darkness();
         self.tell_lost_direction(time);
-        self.batcher.settle(verdict.settled);
-        *self.batcher.next_place() = packet;
+        self.gaps.vouch(Witness::Darkness, verdict.settled);
+        *self.cutter.next_place() = packet;
     }
 
     /// It does so once in each window, for the whole window.
@@ -371,10 +388,10 @@ impl<C: Cutter> FeedBuilder<C> {
     fn tell_lost_direction(&mut self, time: CaptureTime) {
         if time >= self.told_until {
             self.told_until = Grid::new(WINDOW).step_at(time).end;
-            let activity = self.batcher.open_step().sorter.activity();
+            let activity = self.cutter.open_step().sorter.activity();
             let lost = self.sources.lost_directions(time..self.told_until, activity);
             self.is_one_sided = !lost.is_empty();
-            lost.into_iter().for_each(|lost| self.batcher.add_lost_direction(lost));
+            lost.into_iter().for_each(|lost| self.gaps.lose_direction(lost));
         }
     }
 
@@ -392,7 +409,7 @@ impl<C: Cutter> FeedBuilder<C> {
             self.parser.way().unnamed_ends().for_each(|ends| self.counters.unnamed.add(ends, 1));
             // An operator who gives a list says that all other tunnels are strangers'.
             if tunnel_ends().is_none() {
-                self.batcher.add_skipped_tunnel(time);
+                self.gaps.skip_tunnel(time.max(self.cutter.earliest()));
             }
         }
     }
@@ -413,26 +430,25 @@ impl<C: Cutter> FeedBuilder<C> {
         // It may be a segment of any connection.
         let is_lost = outcome == Err(Skip::Truncated);
         if erspan.is_some() || (self.mirror_order.released().is_some() && (outcome.is_ok() || is_lost)) {
-            let packet = outcome.ok().map(|()| *self.batcher.next_place());
+            let packet = outcome.ok().map(|()| *self.cutter.next_place());
             self.mirror_order.push(time, packet, erspan, is_lost, slack);
         } else if outcome.is_ok() && slack != Slack::NONE {
-            let packet = *self.batcher.next_place();
+            let packet = *self.cutter.next_place();
             self.accept(&packet, time, slack);
         } else if outcome.is_ok() {
-            self.batcher.accept(time);
+            self.cutter.accept(time);
         } else if is_lost {
-            self.batcher.add_gap(time..time.saturating_add(MICROSECOND));
+            self.lose_frames(time, time);
         }
     }
 
-    /// Gives the batcher the packets that wait to be put in order. Call it before the batcher is finished, or is moved
-    /// on to a gap.
+    /// Gives the cutter the packets that wait to be put in order. No later frame will end a silence.
     pub fn flush(&mut self) {
         let frames = self.mirror_order.flush();
         self.release(frames);
         self.sources.flush();
         self.declare_darkness();
-        self.batcher.settle(CaptureTime::MAX);
+        self.gaps.vouch(Witness::Darkness, CaptureTime::MAX);
     }
 
     #[inline(always)]
@@ -447,16 +463,16 @@ impl<C: Cutter> FeedBuilder<C> {
     fn release(&mut self, frames: Vec<HeldPacket>) {
         for HeldPacket { packet, time, lost_since, slack, .. } in frames {
             if let Some(since) = lost_since {
-                self.batcher.add_gap(since.min(time)..time.saturating_add(MICROSECOND));
+                self.lose_frames(since, time);
             }
             packet.iter().for_each(|packet| self.accept(packet, time, slack));
         }
     }
 
     fn accept(&mut self, packet: &Parsed, time: CaptureTime, slack: Slack) {
-        self.batcher.push_parsed(packet, time);
+        self.cutter.push_parsed(packet, time);
         if slack != Slack::NONE {
-            self.batcher.note_movable(packet, time, slack);
+            self.cutter.note_movable(packet, time, slack);
         }
     }
 
@@ -464,8 +480,15 @@ impl<C: Cutter> FeedBuilder<C> {
     fn declare_darkness(&mut self) {
         if !self.sources.gaps.is_empty() {
             self.sources.gaps.sort_by_key(|gap| gap.start);
-            self.sources.gaps.drain(..).for_each(|gap| self.batcher.add_gap(gap));
+            self.sources.gaps.drain(..).for_each(|gap| self.gaps.lose(gap));
+            self.has_shown_gap = true;
         }
+    }
+
+    /// A packet that is stamped too early would have counted in the open step.
+    fn lose_frames(&mut self, since: CaptureTime, last: CaptureTime) {
+        self.gaps.lose(since.min(last)..last.max(self.cutter.earliest()).saturating_add(MICROSECOND));
+        self.has_shown_gap = true;
     }
 
     pub fn counters_mut(&mut self) -> &mut ParseCounters {

@@ -85,7 +85,7 @@ impl<C: Cutter> Prescan<C> {
     ) -> u64 {
         let Some(feed) = &mut self.feed else { return self.packets.parse(frames, each) };
         let before = feed.counters().read();
-        feed.push_all_showing(frames, each);
+        feed.take_plain_showing(frames, each);
         feed.counters().read() - before
     }
 

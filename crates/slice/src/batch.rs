@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::{Grid, LostDirection, Movable, skipped_tunnels};
+use crate::{Grid, LostDirection, Movable};
 
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ pub struct Batch {
     pub lossy: bool,
     /// Time of earlier batches that has since turned out to lack packets.
     pub earlier_gap: Option<Range<CaptureTime>>,
-    /// The [`SkippedTunnels`](crate::SkippedTunnels) within the interval.
+    /// The times within the interval at which TCP was skipped in tunnels that may be real.
     pub tunnels: Vec<Range<CaptureTime>>,
     /// Those that have been found since the batch before, or have gone on. They may lie outside the interval.
     pub lost_directions: Vec<LostDirection>,
@@ -45,14 +45,12 @@ impl Batch {
     /// Takes off the time before `line`, which must precede the packets' step.
     pub fn split_off_quiet(&mut self, line: CaptureTime) -> Batch {
         let from = std::mem::replace(&mut self.from, line);
-        let tunnels = skipped_tunnels::take_before(&mut self.tunnels, line);
+        let before = self.tunnels.iter().filter(|span| span.start < line);
+        let tunnels = before.map(|span| span.start..span.end.min(line)).collect();
+        self.tunnels.retain(|span| span.end > line);
+        self.tunnels.iter_mut().for_each(|span| span.start = span.start.max(line));
         let lost_directions = self.lost_directions.clone();
         Batch { from, to: line, lossy: self.lossy, tunnels, lost_directions, ..Batch::default() }
-    }
-
-    pub fn add_earlier_gap(&mut self, gap: Range<CaptureTime>) {
-        let known = self.earlier_gap.take().unwrap_or(gap.clone());
-        self.earlier_gap = Some(known.start.min(gap.start)..known.end.max(gap.end));
     }
 
     pub fn packets(&self) -> u64 {

@@ -44,14 +44,6 @@ pub struct LostDirection {
 impl LostDirection {
     /// A tap tells of a lost side so soon after its span's start.
     pub const TOLD_WITHIN: Micros = Micros::from_secs(4);
-
-    /// Adds it to a list, in which it may go on from an earlier one.
-    pub fn add_to(self, list: &mut Vec<LostDirection>) {
-        match list.iter_mut().find(|known| known.span.start == self.span.start) {
-            Some(known) => known.span.end = known.span.end.max(self.span.end),
-            None => list.push(self),
-        }
-    }
 }
 
 #[derive(Clone)]

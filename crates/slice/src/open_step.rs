@@ -6,8 +6,7 @@ use crosstap_packet::Parsed;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::step::Parcel;
-use crate::{ClosedStep, Grid, Sharding, SortedRuns, StepSize, StepSorter};
-use crate::{LostDirection, Slack};
+use crate::{ClosedStep, Grid, Sharding, Slack, SortedRuns, StepSize, StepSorter};
 
 /// A [`Cutter`] is asked at least once in each *window*: the capture time between two multiples of this.
 pub const WINDOW: Micros = Micros::from_millis(250);
@@ -26,17 +25,8 @@ pub trait Cutter {
     /// [`MAX_STEP`](crate::MAX_STEP) long.
     fn enter_window(&mut self, time: CaptureTime) -> Range<CaptureTime>;
 
-    /// Packets may be missing in this time. It may begin before the last packet.
-    fn add_gap(&mut self, gap: Range<CaptureTime>);
-
-    /// What lies from this time on may yet turn out to be a gap, so it must not be passed on until a later call allows it.
-    fn settle(&mut self, until: CaptureTime);
-
-    /// TCP has been skipped at this time, in a tunnel that may be real.
-    fn add_skipped_tunnel(&mut self, time: CaptureTime);
-
-    /// It may begin before the last packet, and is told again as it goes on.
-    fn add_lost_direction(&mut self, lost: LostDirection);
+    /// No packet before this time will come.
+    fn advance(&mut self, _: CaptureTime) {}
 
     /// The packet that was just taken is [movable](crate::Movable) by up to `slack`. Only a live tap's batches need that.
     fn note_movable(&mut self, _packet: &Parsed, _time: CaptureTime, _slack: Slack) {}

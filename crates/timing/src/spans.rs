@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::CaptureTime;
+use crate::{CaptureTime, Micros};
 
 /// Disjoint intervals of capture time, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,25 @@ impl Spans {
         let last = self.0.partition_point(|s| s.start <= span.end);
         let merged = self.0[first..last].iter().fold(span, |a, b| a.start.min(b.start)..a.end.max(b.end));
         self.0.splice(first..last, [merged]);
+    }
+
+    /// The same, and it fills the time since the last interval, if that is shorter than `near`.
+    pub fn insert_joining(&mut self, span: Range<CaptureTime>, near: Micros) {
+        let is_near =
+            !self.0.is_empty() && !span.is_empty() && span.start.saturating_since(self.end()) < near;
+        self.insert(if is_near { span.start.min(self.end())..span.end } else { span });
+    }
+
+    /// The end of the last interval, or zero.
+    pub fn end(&self) -> CaptureTime {
+        self.0.last().map_or(CaptureTime::ZERO, |last| last.end)
+    }
+
+    /// Removes all that lies before `end`.
+    pub fn take_before(&mut self, end: CaptureTime) -> Spans {
+        let taken = self.clipped(CaptureTime::ZERO..end);
+        *self = self.clipped(end..CaptureTime::MAX);
+        taken
     }
 
     pub fn contains(&self, time: CaptureTime) -> bool {

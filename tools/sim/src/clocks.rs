@@ -1,6 +1,6 @@
 //! Each host's clock, a capture that stamps its frames by one, and the checks that a wrong clock does no harm.
 
-use crosstap_feed::{ClockGuard, Guarded};
+use crosstap_feed::{LiveFeed, LiveOutput, LiveSettings, Round};
 use crosstap_packet::Frame;
 use crosstap_protocol::clock::{ClockId, ClusterClock, Now};
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -57,7 +57,7 @@ impl World<'_> {
                 self.scenario.rules.max_skew,
                 self.read_clocks(party),
             ),
-            guard: None,
+            feed: None,
             began,
             next_frame: self.workload.frames[tap].partition_point(|frame| frame.time < began),
             dropped: None,
@@ -78,20 +78,26 @@ impl World<'_> {
 
         let clocks = &mut self.agents[index].clocks;
         let Some(reading) = clocks.cluster.read(now) else { return (Vec::new(), false) };
-        let guard = clocks.guard.get_or_insert_with(|| {
+        let feed = clocks.feed.get_or_insert_with(|| {
             let sharding = Sharding::new(HASH_KEY, layout.shards);
-            ClockGuard::new(sharding, layout.step, self.scenario.rules.max_skew, reading, began)
+            LiveFeed::new(
+                LiveSettings::new(sharding, layout.step, self.scenario.rules.max_skew),
+                reading,
+                began,
+            )
         });
-        guard.handle_clocks(reading);
-        due.iter().for_each(|frame| guard.push(frame, false));
-        guard.advance(now.wall.as_capture());
+        feed.handle_clocks(reading);
+        feed.handle_round(Round {
+            reached: Some(now.wall.as_capture()),
+            ..Round::plain(due.iter().copied())
+        });
         clocks.next_frame += due.len();
-        if guard.skew().is_some() {
+        if feed.clock.skew().is_some() {
             clocks.dropped = Some(self.now);
         }
         let has_ended = true_time >= workload.end;
-        let guarded = if has_ended { Some(guard.close()) } else { guard.poll_delivery() };
-        (guarded.map_or(Vec::new(), |Guarded { batches, .. }| batches), has_ended)
+        let output = if has_ended { Some(feed.close()) } else { feed.poll_output(u64::MAX) };
+        (output.map_or(Vec::new(), |LiveOutput { batches, .. }| batches), has_ended)
     }
 
     /// Neither the committed position nor the time that it may go to without a tap is in the future.

@@ -1,6 +1,6 @@
 //! The threads that help a live feed's own thread, while frames come fast.
 //!
-//! They only read the rings and parse. The feed's thread still takes everything, in order, so the clock guard, darkness,
+//! They only read the rings and parse. The feed's thread still takes everything, in order, so the clock map, darkness,
 //! fragments and the order of mirrors see exactly what they would see without help.
 
 #[cfg(test)]
@@ -9,8 +9,8 @@ mod tests;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crosstap_feed::{ClockGuard, ParsedAhead};
-use crosstap_packet::{FrameNotes, LiveFrame};
+use crosstap_feed::{LiveFeed, ParsedAhead, Round};
+use crosstap_packet::LiveFrame;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
@@ -76,21 +76,21 @@ impl Crew {
         self.pool.install(|| jobs.par_iter_mut().for_each(run));
     }
 
-    /// Does what `guard.push_all(frames(0..count))` does.
+    /// Gives the feed `frames(0..count)`, as a round would.
     pub fn push<'f, I: ExactSizeIterator<Item = LiveFrame<'f>>>(
         &self,
-        guard: &mut ClockGuard,
+        feed: &mut LiveFeed,
         count: usize,
         frames: impl Fn(Range<usize>) -> I + Sync,
     ) {
         for first in (0..count).step_by(PIECES * PIECE_FRAMES) {
-            self.push_pieces(guard, first..count.min(first + PIECES * PIECE_FRAMES), &frames);
+            self.push_pieces(feed, first..count.min(first + PIECES * PIECE_FRAMES), &frames);
         }
     }
 
     fn push_pieces<'f, I: ExactSizeIterator<Item = LiveFrame<'f>>>(
         &self,
-        guard: &mut ClockGuard,
+        feed: &mut LiveFeed,
         places: Range<usize>,
         frames: impl Fn(Range<usize>) -> I + Sync,
     ) {
@@ -99,15 +99,14 @@ impl Crew {
         let pieces = Vec::from_iter(self.pieces.iter().cycle().skip(turn).take(count));
         let start = |index: usize| places.end.min(places.start + index * PIECE_FRAMES);
         pieces.iter().for_each(|piece| piece.lock().state = State::Untouched);
-        let next = AtomicUsize::new(0);
+        let (next, parse) = (AtomicUsize::new(0), feed.parser());
         // Returns false once every piece has been offered to a thread.
         let parse_next = || {
             let index = next.fetch_add(1, Ordering::Relaxed);
             if let Some(mut piece) = pieces.get(index).and_then(|piece| piece.try_lock())
                 && piece.state == State::Untouched
             {
-                let plain = |(frame, notes): LiveFrame<'f>| (notes == FrameNotes::default()).then_some(frame);
-                piece.parsed.parse(frames(start(index)..start(index + 1)).map(plain));
+                parse(&mut piece.parsed, frames(start(index)..start(index + 1)));
                 piece.state = State::Parsed;
             }
             index < pieces.len()
@@ -120,10 +119,10 @@ impl Crew {
                 let mut piece = piece.lock();
                 let (first, end) = (start(index), start(index + 1));
                 match std::mem::replace(&mut piece.state, State::Pushed) {
-                    State::Parsed => guard.push_parsed(&piece.parsed, end - first, |some| {
+                    State::Parsed => feed.handle_parsed(&piece.parsed, end - first, |some| {
                         frames(first + some.start..first + some.end)
                     }),
-                    _ => guard.push_all(frames(first..end)),
+                    _ => feed.handle_round(Round::of(frames(first..end))),
                 }
             }
         });

@@ -3,13 +3,9 @@
 mod batch_stock;
 mod capture_way;
 mod crew;
-mod holdback;
 mod limit;
 mod live;
 mod live_pipe;
-mod pipe_lead;
-mod pipe_merge;
-mod pipe_pace;
 mod playback;
 mod recording;
 
@@ -19,7 +15,7 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use crew::Crew;
 use crosstap_capture::{Interface, InterfaceOptions};
-use crosstap_feed::FeedBuilder;
+use crosstap_feed::{FeedBuilder, LiveSettings};
 use crosstap_host::clock::wall_time;
 use crosstap_inputs::{Pipe, is_pipe, open_pipe};
 use crosstap_protocol::ids::{new_feed, with_steps};
@@ -62,8 +58,13 @@ pub(crate) struct Slicing {
 impl Slicing {
     fn feed(&self) -> FeedBuilder {
         let mut feed = FeedBuilder::new(self.sharding.clone(), self.step);
-        feed.batcher.set_room(self.room);
+        feed.cutter.set_room(self.room);
         feed
+    }
+
+    fn live(&self) -> LiveSettings {
+        let settings = LiveSettings::new(self.sharding.clone(), self.step, self.max_skew);
+        LiveSettings { room: self.room, sealing_threads: Crew::spare_cores(), ..settings }
     }
 
     fn floor(&self, time: CaptureTime) -> CaptureTime {

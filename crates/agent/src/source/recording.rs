@@ -60,10 +60,7 @@ impl PrescanReader for IntoBatches<'_> {
     }
 
     fn finish(&self, _: &CapturedTap, mut feed: FeedBuilder) -> Option<PrescannedBatches> {
-        feed.flush();
-        feed.batcher.finish();
-        let batches = std::iter::from_fn(|| feed.batcher.poll_batch()).collect();
-        Some(PrescannedBatches { batches, counters: feed.counters().clone() })
+        Some(PrescannedBatches { batches: feed.finish(), counters: feed.counters().clone() })
     }
 }
 

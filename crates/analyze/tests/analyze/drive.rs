@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_analyze::{Analysis, AnalysisResult, AnalysisSettings, Rules, TapInput};
 use crosstap_conntrack::{Tracker, TrackerScratch};
-use crosstap_feed::FeedBuilder;
+use crosstap_feed::{FeedBuilder, Round};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, Sharding};
@@ -57,10 +57,9 @@ pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step: Micros) -> Vec<
     let (mut tap, mut block, mut more) = (traffic.tap(tap), Block::default(), true);
     while more {
         more = tap.fill(&mut block);
-        block.frames().for_each(|frame| feed.push(&frame, false));
+        block.frames().for_each(|frame| feed.handle_round(Round::single(&frame, false)));
     }
-    feed.batcher.finish();
-    std::iter::from_fn(|| feed.batcher.poll_batch()).collect()
+    feed.finish()
 }
 
 pub fn through_slices(traffic: &Traffic, shards: u16, step: Micros) -> Vec<Record> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use crosstap_conntrack::{Rules, Tracker, TrackerOutput, TrackerScratch};
 use crosstap_export::{Exporter, Labels};
-use crosstap_feed::FeedBuilder;
+use crosstap_feed::{FeedBuilder, Round};
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, Ending, Handshake, LinkBooking, PartialReason, Record, RecordBatch};
 use crosstap_slice::{Batch, Sharding, Slice};
@@ -150,12 +150,12 @@ fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<St
 fn run_tap(feed: &mut FeedBuilder, block: Option<&Block>, batches: &mut Vec<Batch>) {
     match block {
         Some(block) => {
-            feed.push_all(block.frames());
-            feed.batcher.advance(block.watermark());
+            feed.handle_round(Round::plain(block.frames()));
+            feed.skip_to(block.watermark());
         }
-        None => _ = feed.batcher.finish(),
+        None => batches.extend(feed.finish()),
     }
-    batches.extend(std::iter::from_fn(|| feed.batcher.poll_batch()));
+    batches.extend(std::iter::from_fn(|| feed.poll_batch()));
 }
 
 struct Node {

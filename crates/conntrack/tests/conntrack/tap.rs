@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_conntrack::TrackerScratch;
-use crosstap_feed::FeedBuilder;
+use crosstap_feed::{FeedBuilder, Round};
 use crosstap_packet::{FlowKey, Frame, Packet, Parsed, Parser, TapId};
 use crosstap_record::Record;
 use crosstap_slice::{Sharding, Slice, StepRoom, check};
@@ -32,7 +32,7 @@ fn every_sighting_and_byte_that_a_tap_parses_is_in_exactly_one_record() {
         for tap in 0..TAPS {
             let mut feed = FeedBuilder::new(Sharding::new(HASH_KEY, SHARDS), step);
             if rng.random() {
-                feed.batcher.set_room(StepRoom { enough_bytes: 5_000, most_bytes: 20_000 });
+                feed.cutter.set_room(StepRoom { enough_bytes: 5_000, most_bytes: 20_000 });
             }
             let frames = hostile_frames(&traffic, tap, rng);
             let frames = frames.iter().map(|(frame, data)| Frame { data, ..*frame });
@@ -44,9 +44,8 @@ fn every_sighting_and_byte_that_a_tap_parses_is_in_exactly_one_record() {
                 let total = sent.entry((key, segment.sender as usize)).or_default();
                 *total = (total.0 + 1, total.1 + u64::from(segment.len));
             }
-            feed.push_all(frames);
-            feed.batcher.finish();
-            while let Some(batch) = feed.batcher.poll_batch() {
+            feed.handle_round(Round::plain(frames));
+            for batch in feed.finish() {
                 let start = batch.step(step).start;
                 for slice in batch.slices {
                     assert_eq!(check(&slice.bytes), Ok(slice.packets), "seed {seed}");

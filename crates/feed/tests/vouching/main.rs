@@ -2,6 +2,7 @@
 //!
 //! It begins at frames, and tries every kind of source, fault and background on every path through the feed.
 
+mod batches;
 mod frames;
 mod movable;
 mod records;
@@ -10,7 +11,7 @@ mod restarts;
 use std::ops::Range;
 use std::sync::Once;
 
-use crosstap_feed::{FeedBuilder, ParsedAhead};
+use crosstap_feed::{FeedBuilder, ParsedAhead, Round};
 use crosstap_packet::{Frame, FrameNotes, link_type, name_tunnel_ends};
 use crosstap_slice::{Batch, Sharding};
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros};
@@ -183,22 +184,30 @@ impl Case {
                 match self.input {
                     _ if run[0].is_hosts => {
                         let is_sent = run[0].data[26..].starts_with(&HOSTS_END);
-                        feed.push_noted(
+                        push_noted(
+                            feed,
                             &run[0].frame(),
                             FrameNotes { is_hosts: true, is_sent, ..FrameNotes::default() },
                         )
                     }
                     Input::Pipe => {
-                        run.iter().for_each(|frame| feed.push_noted(&frame.frame(), FrameNotes::default()))
+                        // This note changes nothing, but keeps a frame off the fast path.
+                        let notes = FrameNotes {
+                            stamp_bound_us: Some(std::num::NonZeroU16::MIN),
+                            ..FrameNotes::default()
+                        };
+                        run.iter().for_each(|frame| push_noted(feed, &frame.frame(), notes))
                     }
-                    Input::File | Input::Interface => feed.push_all(run.iter().map(Captured::frame)),
+                    Input::File | Input::Interface => {
+                        feed.handle_round(Round::plain(run.iter().map(Captured::frame)))
+                    }
                     Input::Stretches => push_stretches(feed, run),
                 }
             }
             if self.input != Input::File {
-                feed.advance(at(from_ms + 100));
+                advance(feed, at(from_ms + 100));
             }
-            batches.extend(std::iter::from_fn(|| feed.batcher.poll_batch()));
+            batches.extend(std::iter::from_fn(|| feed.poll_batch()));
         }
         batches
     }
@@ -206,9 +215,7 @@ impl Case {
     fn batches(self, frames: &[Captured]) -> Vec<Batch> {
         let mut feed = self.feed();
         let mut batches = self.play(&mut feed, frames, 0..END_MS);
-        feed.flush();
-        feed.batcher.finish();
-        batches.extend(std::iter::from_fn(|| feed.batcher.poll_batch()));
+        batches.extend(feed.finish());
         assert_eq!(batches.iter().map(Batch::packets).sum::<u64>(), feed.counters().packets);
         batches
     }
@@ -239,10 +246,20 @@ fn push_stretches(feed: &mut FeedBuilder, frames: &[Captured]) {
     let (mut parsed, mut next) = (ParsedAhead::default(), 0);
     parsed.parse(frames.iter().map(|frame| Some(frame.frame())));
     for stretch in parsed.stretches() {
-        feed.push_all(frames[next..stretch.frames.start].iter().map(Captured::frame));
+        feed.handle_round(Round::plain(frames[next..stretch.frames.start].iter().map(Captured::frame)));
         next = if feed.push_stretch(&parsed, stretch) { stretch.frames.end } else { stretch.frames.start };
     }
-    feed.push_all(frames[next..].iter().map(Captured::frame));
+    feed.handle_round(Round::plain(frames[next..].iter().map(Captured::frame)));
+}
+
+/// Returns whether the tap is dark.
+fn advance(feed: &mut FeedBuilder, time: CaptureTime) -> bool {
+    feed.handle_round(Round::reaching(time));
+    feed.is_dark()
+}
+
+fn push_noted(feed: &mut FeedBuilder, frame: &Frame, notes: FrameNotes) {
+    feed.handle_round(Round::of(std::iter::once((*frame, notes))));
 }
 
 fn name_ends() {
@@ -330,7 +347,7 @@ fn a_tap_that_shows_only_its_hosts_traffic_is_dark_when_that_stops() {
     let (mut feed, mut frames) = (case.feed(), case.capture(Fault::Absent, &(0..END_MS)));
     frames.retain(|frame| frame.ms < 6000);
     case.play(&mut feed, &frames, 0..10_000);
-    assert!(feed.advance(at(10_000)));
+    assert!(advance(&mut feed, at(10_000)));
 }
 
 #[test]
@@ -397,7 +414,7 @@ fn a_mirror_that_fails_just_after_a_pause_of_its_traffic_is_dark() {
     let (mut feed, mut frames) = (case.feed(), case.capture(Fault::Absent, &(8000..END_MS)));
     frames.retain(|frame| ![3000..3100, 6500..7000].iter().any(|pause| pause.contains(&frame.ms)));
     case.play(&mut feed, &frames, 0..12_000);
-    assert!(feed.advance(at(12_000)), "its silence passes for a quiet link");
+    assert!(advance(&mut feed, at(12_000)), "its silence passes for a quiet link");
 }
 
 #[test]
@@ -408,7 +425,7 @@ fn the_hosts_connections_neither_make_the_port_busy_nor_go_unwatched_beside_it()
         frames.iter_mut().filter(|frame| !frame.is_hosts).for_each(|frame| frame.data = segment(ROUTER, 1));
         frames.retain(|frame| frame.ms < hosts_end_ms);
         case.play(&mut feed, &frames, 0..12_000);
-        assert_eq!(feed.advance(at(12_000)), is_dark);
+        assert_eq!(advance(&mut feed, at(12_000)), is_dark);
     }
 }
 

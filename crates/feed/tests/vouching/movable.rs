@@ -9,12 +9,10 @@ fn batches(frames: impl Iterator<Item = (u64, Vec<u8>, FrameNotes)>) -> Vec<Batc
     let mut feed = FeedBuilder::new(Sharding::new([0; 16], 1), STEP);
     for (us, data, notes) in frames {
         let (time, wire_len) = (CaptureTime::from_micros(us), data.len() as u32);
-        feed.push_noted(&Frame { time, link_type: link_type::ETHERNET, wire_len, data: &data }, notes);
+        push_noted(&mut feed, &Frame { time, link_type: link_type::ETHERNET, wire_len, data: &data }, notes);
     }
-    feed.flush();
-    feed.batcher.finish();
     let compared = CaptureTime::from_secs(4)..CaptureTime::from_secs(5);
-    std::iter::from_fn(|| feed.batcher.poll_batch()).filter(|batch| compared.contains(&batch.from)).collect()
+    feed.finish().into_iter().filter(|batch| compared.contains(&batch.from)).collect()
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub fn run_agent(
     for message in [ToTap::Busy { busy: busy.clone(), revision: 1 }, welcome, ToTap::ShardAcks(vec![ack])] {
         buffer.handle_message(0, message, now);
     }
-    feed.advance(at(span_ms.start));
+    advance(&mut feed, at(span_ms.start));
     let (mut all, began) = (Vec::new(), at(span_ms.start));
     for from_ms in span_ms.step_by(100) {
         feed.inherit_sources(buffer.expected.inherited(), began);

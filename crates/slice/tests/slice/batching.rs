@@ -1,7 +1,7 @@
 use std::num::NonZeroU16;
 
-use crosstap_feed::FeedBuilder;
-use crosstap_packet::{FlowKey, Frame, FrameNotes, Marks, Packet, Parsed, Parser, Segment, link_type};
+use crosstap_feed::{FeedBuilder, Round};
+use crosstap_packet::{FlowKey, Frame, FrameNotes, Marks, Packet, Parsed, Parser, Segment};
 use crosstap_slice::{Batch, Batcher, Cutter, Sharding, StepRoom, StepSize, check};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
@@ -93,14 +93,13 @@ fn sealing_threads_give_the_same_batches_also_of_a_step_in_parts() {
     let cut = |threads| {
         let room = StepRoom { enough_bytes: 1, ..StepRoom::DEFAULT };
         let mut feed = FeedBuilder::with(batcher_with(Sharding::new([0; 16], 300), SECOND / 2, room));
-        feed.batcher.set_sealing_threads(threads);
+        feed.cutter.set_sealing_threads(threads);
         let (mut tap, mut block, mut batches) = (traffic.tap(0), Block::default(), Vec::new());
         while tap.fill(&mut block) {
-            feed.push_all(block.frames());
-            batches.extend(feed.batcher.poll_batch_within(5000));
+            feed.handle_round(Round::plain(block.frames()));
+            batches.extend(feed.poll_batch_within(5000));
         }
-        feed.batcher.finish();
-        batches.extend(drain(&mut feed.batcher));
+        batches.extend(feed.finish());
         batches
     };
     let alone = cut(0);
@@ -134,11 +133,10 @@ fn a_step_that_is_coded_in_parts_has_the_same_runs() {
         let mut feed = FeedBuilder::with(batcher_with(Sharding::new([0; 16], 300), SECOND, room));
         let (mut tap, mut block, mut batches) = (traffic.tap(0), Block::default(), Vec::new());
         while tap.fill(&mut block) {
-            feed.push_all(block.frames());
-            batches.extend(feed.batcher.poll_batch_within(items));
+            feed.handle_round(Round::plain(block.frames()));
+            batches.extend(feed.poll_batch_within(items));
         }
-        feed.batcher.finish();
-        batches.extend(drain(&mut feed.batcher));
+        batches.extend(feed.finish());
         batches
     };
     let whole = cut(usize::MAX, usize::MAX);
@@ -173,7 +171,7 @@ fn a_flood_takes_the_room_and_a_window_but_never_more_than_the_most() {
 }
 
 #[test]
-fn only_parts_that_do_not_fit_are_shed_and_they_leave_a_gap() {
+fn only_parts_that_do_not_fit_are_shed() {
     let shed = |room_bytes| {
         let room = StepRoom { enough_bytes: 1, ..StepRoom::DEFAULT };
         let mut batcher = batcher_with(Sharding::new([0; 16], 4), 2 * SECOND, room);
@@ -185,22 +183,11 @@ fn only_parts_that_do_not_fit_are_shed_and_they_leave_a_gap() {
         batcher.advance(CaptureTime::from_secs(4));
         (shed.len(), bytes, outline(&mut batcher))
     };
-    let kept = |lossy, packets| vec![(0, 2_000_000, lossy, packets), (2_000_000, 4_000_000, false, 0)];
+    let kept = |packets| vec![(0, 2_000_000, false, packets), (2_000_000, 4_000_000, false, 0)];
     let (parts, bytes, batches) = shed(0);
-    assert_eq!((parts, batches), (7, kept(true, 2_500)));
-    assert_eq!(shed(bytes), (0, 0, kept(false, 20_000)));
-    assert_eq!(shed(bytes - 1).2, kept(true, 17_500));
-}
-
-#[test]
-fn a_late_loss_marks_the_batch_that_is_being_written() {
-    let mut batcher = batcher();
-    (0..40).for_each(|byte| batcher.push(&Packet { key: FlowKey::V4([byte; 12]), ..packet_at(instant(50)) }));
-    batcher.push(&packet_at(instant(150)));
-    assert_eq!(batcher.poll_batch_within(1), None);
-    batcher.doubt_uncollected();
-    batcher.finish();
-    assert_eq!(outline(&mut batcher), [(0, 100, true, 40), (100, 151, false, 1)]);
+    assert_eq!((parts, batches), (7, kept(2_500)));
+    assert_eq!(shed(bytes), (0, 0, kept(20_000)));
+    assert_eq!(shed(bytes - 1).2, kept(17_500));
 }
 
 #[test]
@@ -227,7 +214,7 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
         }));
         let frames =
             changed.iter().map(|&(time, wire_len, ref data)| Frame { time, link_type: 1, wire_len, data });
-        feed.push_all(frames.clone());
+        feed.handle_round(Round::plain(frames.clone()));
         for frame in frames.clone() {
             match parser.walk_into(&frame, &mut parsed) {
                 Ok(()) => batcher.push(&parsed.packet(frame.time)),
@@ -239,12 +226,13 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
             frames.clone().next_back().filter(|frame| parser.walk_into(frame, &mut parsed).is_ok())
         {
             let segment_len = NonZeroU16::new(100).unwrap();
-            feed.push_noted(&frame, FrameNotes { segment_len: Some(segment_len), ..FrameNotes::default() });
+            let notes = FrameNotes { segment_len: Some(segment_len), ..FrameNotes::default() };
+            feed.handle_round(Round::of(std::iter::once((frame, notes))));
             parsed.packet(frame.time).split(segment_len).for_each(|packet| batcher.push(&packet));
         }
     }
-    assert_eq!(feed.batcher.finish(), batcher.finish());
-    let batches = drain(&mut feed.batcher);
+    batcher.finish();
+    let batches = feed.finish();
     assert!(batches == drain(&mut batcher) && others > 1000);
     let counters = feed.counters();
     assert_eq!(
@@ -286,71 +274,4 @@ fn a_late_packet_moves_up_and_is_marked() {
         seen,
         [(instant(1000), Marks::RESTAMPED), (instant(1040), Marks(0)), (instant(1040), Marks::RESTAMPED)]
     );
-}
-
-#[test]
-fn a_gap_marks_only_the_steps_that_it_touches() {
-    let mut batcher = batcher();
-    batcher.push(&packet_at(instant(50)));
-    batcher.declare_gap(instant(230));
-    batcher.push(&packet_at(instant(710)));
-    batcher.finish();
-    let expected = [(0, 100, true, 1), (100, 300, true, 0), (300, 700, false, 0), (700, 711, false, 1)];
-    assert_eq!(outline(&mut batcher), expected);
-}
-
-#[test]
-fn a_gap_after_the_last_packet_is_reported() {
-    let mut batcher = batcher();
-    batcher.push(&packet_at(instant(50)));
-    batcher.declare_gap(instant(230));
-    assert_eq!(batcher.finish(), instant(300));
-    assert_eq!(outline(&mut batcher), [(0, 100, true, 1), (100, 300, true, 0)]);
-}
-
-#[test]
-fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
-    let mut feed = FeedBuilder::new(Sharding::new([0; 16], 4), SECOND);
-    for tick in (1000..1500).chain(2250..2600u64) {
-        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
-        let tcp = [4, tick as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
-        let data = &[ip, tcp].concat()[..if tick == 2450 { 30 } else { 40 }];
-        feed.push(
-            &Frame {
-                time: CaptureTime::from_millis(10 * tick),
-                link_type: link_type::RAW,
-                wire_len: 40,
-                data,
-            },
-            false,
-        );
-    }
-    feed.batcher.finish();
-    let seconds =
-        outline(&mut feed.batcher).into_iter().map(|(from_us, _, lossy, n)| (from_us / 1_000_000, lossy, n));
-    let (whole, lossy) = (|second| (second, false, 100), |second, packets| (second, true, packets));
-    let expected =
-        [whole(13), lossy(14, 100), lossy(15, 0), lossy(22, 50), whole(23), lossy(24, 99), whole(25)];
-    assert_eq!(seconds.skip(4).collect::<Vec<_>>(), expected);
-}
-
-/// A tunnel that has ended looks like one that brought the mirror and has failed.
-#[test]
-fn a_busy_tunnel_that_ends_for_good_keeps_its_tap_dark_until_it_is_forgotten() {
-    let mut feed = FeedBuilder::new(Sharding::new([0; 16], 4), SECOND);
-    feed.set_tunnel_depth(1);
-    let (tunnelled_ms, plain_ms) = (10_000..15_000u64, 15_000..3_600_000);
-    for ms in tunnelled_ms.clone().step_by(10).chain(plain_ms.clone().step_by(1000)) {
-        let outer = [0x45, 0, 0, 60, 0, 0, 0, 0, 64, 4, 0, 0, 10, 1, 0, 1, 10, 1, 0, 2];
-        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
-        let tcp = [4, ms as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
-        let data = &[outer, ip, tcp].concat()[if tunnelled_ms.contains(&ms) { 0 } else { outer.len() }..];
-        let (time, wire_len) = (CaptureTime::from_millis(ms), data.len() as u32);
-        feed.push(&Frame { time, link_type: link_type::RAW, wire_len, data }, false);
-    }
-    assert_eq!(feed.counters().skipped.total(), 0);
-    let end = CaptureTime::from_millis(plain_ms.end);
-    assert!(feed.advance(end));
-    feed.forget_dark_sources(end);
-    assert!(!feed.advance(end), "the tap is still dark");
 }

@@ -9,12 +9,12 @@ use crate::packets::{ALL_MARKS, by_key, decode, random_packets};
 /// Some batches, their spool, and the offset at which each entry ends.
 fn spool() -> (Vec<Batch>, Vec<u8>, Vec<usize>) {
     let mut batcher = Batcher::new(Sharding::new([0; 16], 3), MILLISECOND);
-    batcher.declare_gap(CaptureTime::from_micros(5500));
     random_packets(&mut StdRng::seed_from_u64(1), 40, CaptureTime::from_micros(5000), 20_000)
         .iter()
         .for_each(|p| batcher.push(p));
     batcher.finish();
-    let batches: Vec<_> = std::iter::from_fn(|| batcher.poll_batch()).collect();
+    let mut batches: Vec<_> = std::iter::from_fn(|| batcher.poll_batch()).collect();
+    batches[..2].iter_mut().for_each(|batch| batch.lossy = true);
     let mut bytes = Vec::new();
     let mut writer = SpoolWriter::new(&mut bytes, MILLISECOND).unwrap();
     let mut ends = vec![writer.get_mut().len()];

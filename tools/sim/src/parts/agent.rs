@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_cluster::node::LinkId;
-use crosstap_feed::ClockGuard;
+use crosstap_feed::LiveFeed;
 use crosstap_protocol::clock::ClusterClock;
 use crosstap_protocol::messages::{ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
@@ -31,7 +31,7 @@ pub struct Agent {
     /// By the buffer's index of the node.
     pub lines: Vec<Line>,
     pub pushed: Vec<Batch>,
-    /// The batches that its guard kept past their end, in case the mirror had gone dark, and when it let them go.
+    /// The batches that its feed kept past their end, in case the mirror had gone dark, and when it let them go.
     pub held: Vec<(Range<CaptureTime>, CaptureTime)>,
     pub acks: Vec<Ack>,
     /// The step and shard of each slice that it still held when it stopped.
@@ -68,13 +68,13 @@ pub struct Connection {
     pub to_tap: VecDeque<(SteadyTime, ToTap)>,
 }
 
-/// An agent's clocks. Its frames pass the guard only in scenarios with a wrong clock.
+/// An agent's clocks. Its frames pass a feed only in scenarios with a wrong clock.
 pub struct AgentClocks {
     pub cluster: ClusterClock,
-    pub guard: Option<ClockGuard>,
+    pub feed: Option<LiveFeed>,
     /// The true time from which the agent has frames, and the index of the next.
     pub began: CaptureTime,
     pub next_frame: usize,
-    /// When the guard last dropped a packet.
+    /// When the feed last dropped a packet.
     pub dropped: Option<SteadyTime>,
 }

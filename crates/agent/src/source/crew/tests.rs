@@ -3,7 +3,8 @@
 use std::num::NonZeroU16;
 use std::sync::Once;
 
-use crosstap_packet::Frame;
+use crosstap_feed::LiveSettings;
+use crosstap_packet::{Frame, FrameNotes};
 use crosstap_protocol::clock::{ClockReading, Estimate};
 use crosstap_slice::{Batch, Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND, SignedMicros, SteadyTime};
@@ -75,20 +76,20 @@ fn feed(frames: &[Owned], round_frames: usize, room: StepRoom, threads: usize) -
         }
     };
     let (start, crew) = (frames[0].time.floor(SECOND), (threads > 0).then(|| Crew::new(threads).unwrap()));
-    let mut guard = ClockGuard::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4, clocks(start), start);
-    guard.set_room(room);
-    guard.set_sealing_threads(threads);
+    let settings = LiveSettings::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4);
+    let mut live =
+        LiveFeed::new(LiveSettings { room, sealing_threads: threads, ..settings }, clocks(start), start);
     for round in frames.chunks(round_frames) {
         let some = |places: Range<usize>| round[places].iter().map(Owned::captured);
         let end_time = round.iter().rev().take(2).map(|frame| frame.time).min().unwrap();
-        guard.handle_clocks(clocks(end_time));
+        live.handle_clocks(clocks(end_time));
         match &crew {
-            Some(crew) => crew.push(&mut guard, round.len(), some),
-            None => guard.push_all(some(0..round.len())),
+            Some(crew) => crew.push(&mut live, round.len(), some),
+            None => live.handle_round(Round::of(some(0..round.len()))),
         }
-        guard.advance(end_time);
+        live.handle_round(Round::reaching(end_time));
     }
-    let end = guard.close();
+    let end = live.close();
     Made { batches: end.batches, strays: end.strays, counters: format!("{:?}", end.counters) }
 }
 

@@ -1,6 +1,6 @@
 //! A live pipe on a given clock, judged by what it delivers and by its heartbeats.
 
-use crosstap_feed::ClockGuard;
+use crosstap_feed::LiveFeed;
 use crosstap_packet::link_type;
 use crosstap_protocol::clock::{ClockReading, Estimate};
 use crosstap_protocol::ids::ShardId;
@@ -65,9 +65,11 @@ impl Tap {
         let history = NamedTempFile::new().unwrap();
         let writer = History::open(history.path(), "a", hello).unwrap();
         let shared = Arc::new(SharedTap::new("a", hello, buffer, Some(writer), max_skew));
-        let mut feed = LiveFeed::start(&shared, &slicing, EPOCH);
-        feed.guard = ClockGuard::new(slicing.sharding.clone(), step, max_skew, clocks(0), EPOCH);
-        let mut tap = Tap { pipe: LivePipe::new(feed, &slicing, EPOCH), history, now_ms: 0 };
+        let mut tap = LiveTap::start(&shared, slicing.live(), EPOCH);
+        tap.feed = LiveFeed::new(slicing.live(), clocks(0), EPOCH);
+        let rounds = PipeRounds::new("a", &slicing.live(), slicing.max_lag, false, EPOCH);
+        let mut tap =
+            Tap { pipe: LivePipe { tap, rounds, host: HostAddresses::default() }, history, now_ms: 0 };
         (0..interfaces).for_each(|number| tap.notice(Notice::Interface(number.to_string())));
         tap
     }
@@ -80,7 +82,7 @@ impl Tap {
     fn frame(&mut self, interface: u32, stamp_ms: u64) {
         let data = syn(stamp_ms);
         let frame = stamped(stamp_ms, &data);
-        self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
+        self.pipe.tap.feed.handle_clocks(clocks(self.now_ms));
         self.pipe.handle_frame(&frame, Repair::default(), FrameOrigin { interface, stamp: Some(frame.time) });
     }
 
@@ -88,7 +90,7 @@ impl Tap {
     fn run(&mut self, until_ms: u64, mut arrive: impl FnMut(&mut Tap, u64)) {
         while self.now_ms < until_ms {
             self.now_ms += ROUND.as_millis() as u64;
-            self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
+            self.pipe.tap.feed.handle_clocks(clocks(self.now_ms));
             arrive(self, self.now_ms);
             self.pipe.handle_round(clocks(self.now_ms).wall.as_capture());
         }
@@ -108,7 +110,7 @@ impl Tap {
     }
 
     fn watermark_ms(&self) -> u64 {
-        (self.pipe.feed.shared.state.lock().buffer.captured() - EPOCH) / MILLISECOND
+        (self.pipe.tap.shared.state.lock().buffer.captured() - EPOCH) / MILLISECOND
     }
 
     /// The first of a new link.
@@ -117,7 +119,7 @@ impl Tap {
     }
 
     fn heartbeat_after(&self, message: Option<ToTap>) -> Heartbeat {
-        let buffer = &mut self.pipe.feed.shared.state.lock().buffer;
+        let buffer = &mut self.pipe.tap.shared.state.lock().buffer;
         buffer.handle_connected(0);
         message.into_iter().for_each(|message| buffer.handle_message(0, message, SteadyTime::ZERO));
         let mut messages = std::iter::from_fn(|| buffer.poll_transmit(0, crosstap_host::clock::steady()));
@@ -139,7 +141,7 @@ impl Tap {
 
     /// All that it tells a shard which has committed nothing.
     fn sent_gaps(&self) -> Spans {
-        let (buffer, now) = (&mut self.pipe.feed.shared.state.lock().buffer, SteadyTime::ZERO);
+        let (buffer, now) = (&mut self.pipe.tap.shared.state.lock().buffer, SteadyTime::ZERO);
         buffer.is_provisional = false;
         buffer.handle_connected(0);
         let (committed, refused, tier) = Default::default();
@@ -220,7 +222,7 @@ fn the_hosts_frames_give_the_same_tallies_in_bursts_as_one_by_one() {
             }
         });
         assert_eq!(has_bursts, singles < 2000);
-        tap.pipe.feed.shared.state.lock().buffer.is_provisional = false;
+        tap.pipe.tap.shared.state.lock().buffer.is_provisional = false;
         tap.heartbeat_after(Some(welcome())).tallies
     };
     assert!(tallies(false).iter().any(|tally| tally.digest != 0));
@@ -474,7 +476,7 @@ fn statistics_that_are_too_rare_are_waited_for_once_and_make_no_gap() {
 #[test]
 fn a_cards_heartbeats_ask_for_the_time_that_its_batches_wait_for_its_counters() {
     let mut tap = Tap::start(1);
-    tap.pipe.feed.wait_for_counters(2500 * MILLISECOND);
+    tap.pipe.tap.wait_for_counters(2500 * MILLISECOND);
     assert_eq!(tap.heartbeat().source_delay, 2500 * MILLISECOND);
 }
 

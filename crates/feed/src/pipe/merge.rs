@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_packet::Frame;
+use crosstap_packet::{Frame, FrameNotes};
 use crosstap_timing::CaptureTime;
 
-use super::pipe_pace::PIPE_DELAY;
+use super::pace::PIPE_DELAY;
 
 /// Beyond this the oldest frames leave early.
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -24,7 +24,7 @@ pub(super) struct PipeMerge {
 
 pub(super) struct PipedFrame {
     pub interface: u32,
-    pub restamped: bool,
+    pub notes: FrameNotes,
     time: CaptureTime,
     link_type: u16,
     wire_len: u32,
@@ -36,12 +36,12 @@ impl PipeMerge {
         self.newest.push(CaptureTime::ZERO);
     }
 
-    pub fn handle_frame(&mut self, frame: &Frame, interface: u32, restamped: bool) {
+    pub fn handle_frame(&mut self, frame: &Frame, interface: u32, notes: FrameNotes) {
         let Frame { time, link_type, wire_len, data } = *frame;
         let newest = &mut self.newest[interface as usize];
         *newest = time.max(*newest);
         let (wire_len, data) = (wire_len.max(data.len() as u32), data[..data.len().min(KEPT_BYTES)].to_vec());
-        let frame = PipedFrame { interface, restamped, time, link_type, wire_len, data };
+        let frame = PipedFrame { interface, notes, time, link_type, wire_len, data };
         (self.held_bytes, self.arrivals) = (self.held_bytes + frame.bytes(), self.arrivals + 1);
         self.held.insert((time, self.arrivals), frame);
     }

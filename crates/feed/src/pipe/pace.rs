@@ -5,7 +5,7 @@
 
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
-use super::pipe_lead::PipeLead;
+use super::lead::PipeLead;
 
 /// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
 pub(super) const PIPE_DELAY: Micros = Micros::from_secs(2);
