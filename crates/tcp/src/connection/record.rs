@@ -285,7 +285,11 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     if doubtful > counters.retransmissions / RETRANSMISSIONS_PER_DOUBT
         || correction.is_some_and(|own| own.doubts_repeats)
     {
-        return without_loss_counts(counted());
+        // Whole taps count their own repeats, whatever the others' copies pass for.
+        let between = between.filter(|between| between.is_of_whole_taps);
+        let (lost_between_taps, lost_between) =
+            (between.map(|own| own.lost), between.and_then(|own| own.worst));
+        return Direction { lost_between_taps, lost_between, ..without_loss_counts(counted()) };
     }
     if between.is_none()
         && counters.repeats > 0

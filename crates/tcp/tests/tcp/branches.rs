@@ -6,7 +6,7 @@ use crosstap_packet::{Side, TapId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::network::{Link, Network, Talk, link_losses};
+use crate::network::{Link, Network, Talk, link_losses, most_losses};
 use crate::script::*;
 
 const D: TapId = 3;
@@ -36,32 +36,35 @@ fn upload(seed: u64, share: fn(f64) -> f64) -> Talk<Diamond> {
     talk
 }
 
-fn assert_loss_is_right_or_null(talk: &Talk<Diamond>, shown: &[Sighting]) {
-    let (records, losses) = link_losses(shown);
-    assert!(losses.keys().all(|link| talk.lost.contains_key(link)), "a sound link has loss: {losses:?}");
-    let (lost, truth) = (records[0].c2s.lost_between_taps, talk.lost.values().sum::<u32>());
-    assert!(lost.is_none_or(|lost| lost == truth), "the loss is wrong: {lost:?} for {truth}");
+/// The direction has all its loss. No link has more than its own, and each has the rest as loss that may be its own.
+fn assert_loss_is_right(talk: &Talk<Diamond>, shown: &[Sighting]) {
+    let ((records, losses), most) = (link_losses(shown), most_losses(shown));
+    let truth = &talk.lost;
+    assert_eq!(records[0].c2s.lost_between_taps, Some(truth.values().sum()), "the loss is wrong");
+    assert!(losses.iter().all(|(link, lost)| truth.get(link) >= Some(lost)), "{losses:?} for {truth:?}");
+    let may_have = |(link, lost): (&Link, &u32)| most.get(link).is_none_or(|most| most >= lost);
+    assert!(truth.iter().all(may_have), "at most {most:?} for {truth:?}");
 }
 
 #[test]
 fn one_branch_alone_has_all_its_loss() {
     for talk in (0..20).map(|seed| upload(seed, |_| 0.0)) {
         assert_eq!(link_losses(&talk.sightings).1, talk.lost);
+        assert_eq!(most_losses(&talk.sightings).values().sum::<u32>(), talk.lost.values().sum::<u32>());
     }
 }
 
 #[test]
 fn sprayed_branches_between_two_taps_lose_nothing_between_each_other() {
     for talk in (0..20).map(|seed| upload(seed, |_| 0.5)) {
-        assert_loss_is_right_or_null(&talk, &talk.sightings);
+        assert_loss_is_right(&talk, &talk.sightings);
     }
 }
 
 #[test]
-#[should_panic(expected = "the loss is wrong")]
 fn what_is_lost_just_before_or_after_a_move_is_lost_between_the_taps() {
-    for talk in (0..20).map(|seed| upload(seed, |ms| f64::from(ms > 600.0))) {
-        assert_loss_is_right_or_null(&talk, &talk.sightings);
+    for talk in (0..300).map(|seed| upload(seed, |ms| f64::from(ms > 600.0))) {
+        assert_loss_is_right(&talk, &talk.sightings);
     }
 }
 
@@ -86,30 +89,24 @@ fn a_link_between_full_taps_has_all_its_loss_behind_a_sampled_mirror() {
 }
 
 #[test]
-#[should_panic(expected = "the link has")]
 fn a_link_between_full_taps_has_even_its_rarest_losses_behind_a_sampled_mirror() {
     assert_loss_behind_sampled_mirror(20..1_000);
 }
 
 #[test]
-#[should_panic(expected = "a sound link has loss")]
 fn a_sampled_mirror_puts_no_loss_on_a_sound_link() {
     for (talk, shown) in (0..100).flat_map(|seed| [2, 10].map(|every| sampled(seed, B, every))) {
-        let losses = link_losses(&shown).1;
-        assert!(losses.keys().all(|link| talk.lost.contains_key(link)), "a sound link has loss: {losses:?}");
+        assert_loss_is_right(&talk, &shown);
     }
 }
 
 #[test]
-#[should_panic(expected = "the loss is wrong")]
-fn the_loss_of_a_few_sprayed_segments_is_right_or_null() {
+fn the_loss_of_a_few_sprayed_segments_is_right() {
     for seed in 0..300 {
         let diamond = Diamond { share: |_| 0.5, rng: StdRng::seed_from_u64(seed).into() };
         let mut talk = Talk::new(diamond, Stack::ALL[0]);
         talk.open();
         talk.burst(Side::Low, 2);
-        let (lost, truth) =
-            (link_losses(&talk.sightings).0[0].c2s.lost_between_taps, talk.lost.values().sum::<u32>());
-        assert!(lost.is_none_or(|lost| lost == truth), "the loss is wrong: {lost:?} for {truth}");
+        assert_loss_is_right(&talk, &talk.sightings);
     }
 }

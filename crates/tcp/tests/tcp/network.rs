@@ -146,6 +146,16 @@ pub fn link_losses(sightings: &[Sighting]) -> (Vec<Record>, BTreeMap<Link, u32>)
     (records, losses)
 }
 
+/// The most that each link may have lost, by its bookings.
+pub fn most_losses(sightings: &[Sighting]) -> BTreeMap<Link, u32> {
+    let mut losses = BTreeMap::new();
+    for passage in passages(sightings).1 {
+        *losses.entry((passage.up, passage.down)).or_default() +=
+            (passage.lost + passage.maybe_lost).cast_unsigned();
+    }
+    losses
+}
+
 pub fn links_with_ended_stalls(sightings: &[Sighting]) -> Vec<Link> {
     let stalled = passages(sightings).1.into_iter().filter(|passage| passage.ended_stall.is_some());
     stalled.map(|passage| (passage.up, passage.down)).collect()

@@ -68,12 +68,23 @@ impl Extras {
         }
     }
 
-    /// Forgets the tallies, but for their share of a [held flight](super::flight).
+    /// Forgets the tallies, but for their share of a [held flight](super::flight) and of the [balance](super::balance).
     pub(super) fn clear_tallies(&mut self) {
-        if !self.links.iter().any(|entry| entry.holds_flight) {
-            return self.repeats.clear();
+        let holds_flight = self.links.iter().any(|entry| entry.holds_flight);
+        self.repeats.iter_mut().for_each(|tally| *tally = tally.cleared(holds_flight));
+        self.drop_empty_tallies();
+    }
+
+    /// Forgets what the [balance](super::balance) keeps, once all vantages' counts compare.
+    pub(super) fn clear_balance(&mut self) {
+        self.repeats.iter_mut().for_each(RepeatTally::clear_balance);
+        self.drop_empty_tallies();
+    }
+
+    fn drop_empty_tallies(&mut self) {
+        if self.repeats.iter().all(|tally| *tally == RepeatTally::default()) {
+            self.repeats.clear();
         }
-        self.repeats.iter_mut().for_each(RepeatTally::clear_but_stranded);
     }
 
     /// A vantage's tally, which is added if need be.

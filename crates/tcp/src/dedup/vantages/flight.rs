@@ -104,10 +104,14 @@ impl Vantages {
         drop(hops);
         // A vantage before the link may have yet to show the latest retransmissions. Those begin the flight's count.
         let before = self.list.iter().enumerate();
-        let before =
-            Vec::from_iter(before.map(|(at, own)| {
-                (own.missed_repeats, own.active && !own.is_cut_off() && !behind.contains(at))
-            }));
+        let before = Vec::from_iter(before.map(|(at, own)| {
+            // One that came late and has missed what arrived owes nothing: it shows only samples, or has been left.
+            let skips = self.tally(at).is_late() && ack.is_some_and(|ack| ack.is_after(own.stream.next));
+            (
+                if skips { 0 } else { own.missed_repeats },
+                own.active && !own.is_cut_off() && !behind.contains(at),
+            )
+        }));
         let owed = |at: usize| before[at].1.then_some(u32::from(before[at].0));
         let most = (0..before.len()).filter_map(owed).max().unwrap_or(0);
         let shown = |at: usize| owed(at).map_or(0, |owed| most - owed);

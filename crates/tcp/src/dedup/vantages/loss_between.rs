@@ -11,6 +11,7 @@ use crosstap_timing::ShortMicros;
 use smallvec::SmallVec;
 
 use super::Vantages;
+use super::balance::Balance;
 use super::extras::{Link, LinkLoss};
 use super::repeat_tally::RepeatTally;
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip, unordered_links};
@@ -25,6 +26,8 @@ pub struct LossBetweenTaps {
     pub lost: u32,
     /// The link that lost the most, if any is known to have lost something.
     pub worst: Option<Link>,
+    /// It was all lost between two of three or more taps, which have shown every byte.
+    pub is_of_whole_taps: bool,
 }
 
 /// A packet that equals a tap's latest after a longer time is a retransmission without IP ID or timestamp.
@@ -66,19 +69,22 @@ impl Vantages {
         if !hops.is_empty() && self.all_lack_much_of(union) {
             return None;
         }
-        if hops.iter().any(|hop| hop.is_sprayed || self.may_hide_proxy(hop, sender, peer)) {
+        let Balance { links: losses, spanned, rest, .. } = self.balance(&hops, peer.highest_ack());
+        let is_unknown = |hop: &Hop| hop.is_sprayed && !spanned.contains(&hop.link());
+        if hops.iter().any(|hop| is_unknown(hop) || self.may_hide_proxy(hop, sender, peer)) {
             return None;
         }
-        let losses = self.losses(&hops, peer.highest_ack());
         // Of equals, the one nearest the sender. The list's own order would depend on when the links were booked.
         let place = |link: Link| hops.iter().position(|hop| hop.link() == link).unwrap_or(usize::MAX);
         let &(worst, most) = losses.iter().min_by_key(|&&(link, lost)| (Reverse(lost), place(link), link))?;
         let unordered = self.lost_among_unordered(&hops, peer.highest_ack());
         let sees_all = hops.first().is_none_or(|hop| hop.up.lacks(union) == 0);
-        let unnamed = self.extras.as_ref().filter(|_| sees_all).map_or(0, |extras| extras.unplaced);
+        let unnamed = if sees_all { self.unplaced() } else { 0 }.saturating_add(rest);
         let lost =
             losses.iter().fold(unnamed.saturating_add(unordered), |sum, &(_, lost)| sum.saturating_add(lost));
-        Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst) })
+        let is_of_whole_taps =
+            !spanned.is_empty() && losses.iter().all(|(link, lost)| *lost == 0 || spanned.contains(link));
+        Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst), is_of_whole_taps })
     }
 
     /// Whether a link's repeats may be those of a proxy between its taps, whose fresh TTL puts them in the wrong order.
@@ -141,7 +147,7 @@ impl Vantages {
         let known = self.link_losses().iter().filter(|entry| !entry.is_only_booked);
         let mut losses: SmallVec<[_; 4]> = known.map(|entry| (entry.link, entry.settled)).collect();
         for hop in hops.iter().filter(|hop| !self.has_sampled_end(hop, ack)) {
-            let lost = if hop.may_skip_tap { 0 } else { self.lost_on(hop, ack) };
+            let lost = if hop.may_skip_tap || hop.is_half_seen { 0 } else { self.lost_on(hop, ack) };
             match losses.iter_mut().find(|(link, _)| *link == hop.link()) {
                 Some((_, sum)) => *sum = sum.saturating_add(lost),
                 None => losses.push((hop.link(), lost)),
@@ -152,8 +158,7 @@ impl Vantages {
 
     /// What [`Self::losses`] leaves out, because it may have been lost on another link.
     pub(super) fn lost_among_unordered(&self, hops: &[Hop], ack: Option<SeqNumber>) -> u32 {
-        let unordered =
-            hops.iter().filter(|hop| hop.may_skip_tap && !hop.is_sprayed && !self.has_sampled_end(hop, ack));
+        let unordered = hops.iter().filter(|hop| hop.may_skip_tap && !self.is_half_seen(hop, ack));
         unordered.fold(0, |sum, hop| sum.saturating_add(self.lost_on(hop, ack)))
     }
 
@@ -170,6 +175,15 @@ impl Vantages {
         }
         let certain = self.unrepeated(hop).saturating_sub(unseen);
         self.lost_on(hop, ack).saturating_sub(certain.max(filled_behind(up, down)))
+    }
+
+    /// Whether a link's taps do not both see all packets.
+    pub(super) fn is_half_seen(&self, hop: &Hop, ack: Option<SeqNumber>) -> bool {
+        hop.is_sprayed || hop.is_half_seen || self.has_sampled_end(hop, ack)
+    }
+
+    pub(super) fn unplaced(&self) -> u32 {
+        self.extras.as_ref().map_or(0, |extras| extras.unplaced)
     }
 
     /// Whether one of a link's taps keeps skipping bytes that arrive, and that the other shows. Its repeats then say
@@ -348,8 +362,17 @@ impl Vantages {
     }
 
     /// What a link has lost since the route last changed.
-    fn lost_on(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
-        let unrepeated = self.unrepeated(hop);
+    fn lost_on(&self, hop: &Hop, ack: Option<SeqNumber>) -> u32 {
+        self.believed(self.unrepeated(hop), hop, ack)
+    }
+
+    /// How many of the repeats that only the upstream tap has shown are loss.
+    pub(super) fn believed(
+        &self,
+        unrepeated: u32,
+        hop @ Hop { up, down, .. }: &Hop,
+        ack: Option<SeqNumber>,
+    ) -> u32 {
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
         let is_level = hop.is_level() && !down.is_overdue(up.since, LONGEST_LEAD);
         if unrepeated == 0 || is_level || down.is_cut_off() || hop.holds_up(ack) {

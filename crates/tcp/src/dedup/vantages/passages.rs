@@ -5,6 +5,7 @@ use crosstap_record::{Fate, Passage, Passages};
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ShortMicros, SignedShortMicros};
 
 use super::Vantages;
+use super::balance::Balance;
 use super::extras::{Link, LinkLoss};
 use super::route::Hop;
 use super::vantage::Vantage;
@@ -229,12 +230,8 @@ impl Vantages {
         let is_flowing = !direction.is_left_out
             && direction.open_after.saturating_since(moment.last) <= moment.lag.widen();
         let unordered = self.lost_among_unordered(hops, moment.ack);
-        let mut losses = self.losses(hops, moment.ack);
-        // Any repeat may have been lost on a link whose taps do not both see all packets.
-        let half_seen = || {
-            hops.iter().filter(|hop| hop.is_sprayed || self.has_sampled_end(hop, moment.ack)).map(Hop::link)
-        };
-        for link in self.link_losses().iter().map(|entry| entry.link).chain(half_seen()) {
+        let Balance { links: mut losses, spanned, rest, half_seen } = self.balance(hops, moment.ack);
+        for link in self.link_losses().iter().map(|entry| entry.link).chain(half_seen.iter().copied()) {
             if losses.iter().all(|&(own, _)| own != link) {
                 losses.push((link, 0));
             }
@@ -245,11 +242,13 @@ impl Vantages {
             let LinkLoss { booked, maybe_settled, maybe_booked, .. } =
                 self.link_losses().iter().find(|entry| entry.link == link).copied().unwrap_or_default();
             let is_unordered = hops.iter().any(|hop| hop.may_skip_tap && hop.link() == link);
-            let is_half_seen = half_seen().any(|own| own == link);
+            let is_half_seen = half_seen.contains(&link);
             let maybe_lost = maybe_settled.saturating_add(match () {
                 _ if is_half_seen => repeats,
-                _ if is_unordered => unordered,
-                _ => 0,
+                _ => {
+                    let unordered = if is_unordered { unordered } else { 0 };
+                    unordered.saturating_add(if spanned.contains(&link) { rest } else { 0 })
+                }
             });
             if (direction.counts_loss || is_half_seen) && maybe_lost != maybe_booked {
                 passage_on(passages, link).maybe_lost = maybe_lost.wrapping_sub(maybe_booked).cast_signed();

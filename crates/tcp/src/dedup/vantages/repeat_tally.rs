@@ -27,9 +27,16 @@ pub(super) struct RepeatTally {
     run_end: Option<SeqNumber>,
     /// A bit for the hash of each `selective` segment.
     hashes: u64,
+    /// The repeats in its vantage's count that only others have shown, or [`LATE`]. Route changes do not clear this...
+    raised: u16,
+    /// ...nor that it has [missed much](super::Vantages::misses_much).
+    pub(super) was_partial: bool,
 }
 
-stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4, stranded @ 5, is_behind_cut @ 5 });
+/// The vantage has missed the direction's start, and so an unknown number of repeats.
+const LATE: u16 = u16::MAX;
+
+stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4, stranded @ 5, is_behind_cut @ 5, raised @ 6, was_partial @ 6 });
 
 impl RepeatTally {
     /// Takes in what a vantage has counted alone. Of its repeats it is only known whether it `has_selective` ones.
@@ -52,12 +59,32 @@ impl RepeatTally {
         }
     }
 
-    pub(super) fn clear_but_stranded(&mut self) {
-        *self = RepeatTally {
-            stranded: self.stranded,
-            is_behind_cut: self.is_behind_cut,
-            ..RepeatTally::default()
-        };
+    /// What is left of it after a route change, if a link `holds_flight` or not.
+    pub(super) fn cleared(self, holds_flight: bool) -> RepeatTally {
+        let RepeatTally { stranded, is_behind_cut, raised, was_partial, .. } = self;
+        let kept = RepeatTally { raised, was_partial, ..RepeatTally::default() };
+        if holds_flight { RepeatTally { stranded, is_behind_cut, ..kept } } else { kept }
+    }
+
+    pub(super) fn clear_balance(&mut self) {
+        (self.raised, self.was_partial) = (0, false);
+    }
+
+    pub(super) fn raise(&mut self, repeats: u32) {
+        self.raised = self.raised.saturating_add(repeats.try_into().unwrap_or(LATE));
+    }
+
+    pub(super) fn set_late(&mut self) {
+        self.raised = LATE;
+    }
+
+    pub(super) fn is_late(&self) -> bool {
+        self.raised == LATE
+    }
+
+    /// How many of its vantage's repeats it has not shown itself, if that is known.
+    pub(super) fn repeats_not_shown(&self) -> Option<u32> {
+        (!self.is_late()).then_some(self.raised.into())
     }
 
     pub(super) fn is_in_run(&self) -> bool {

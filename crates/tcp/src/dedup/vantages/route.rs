@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::Vantages;
 use super::delay::{LAST_PLACE, Probe, STEADY};
-use super::extras::Link;
+use super::extras::{Extras, Link};
 use super::join::Join;
 use super::loss_between::filled_behind;
 use super::sighting::PlacedSighting;
@@ -46,9 +46,18 @@ pub(super) struct Hop<'a> {
     pub(super) may_skip_tap: bool,
     /// One of them stands on a [sprayed branch](Vantage::shares_out_with), so their repeats do not compare.
     pub(super) is_sprayed: bool,
+    /// One of them [misses much](Vantages::misses_much), with the same effect.
+    pub(super) is_half_seen: bool,
+    /// The second does.
+    pub(super) is_down_partial: bool,
 }
 
-impl Hop<'_> {
+impl<'a> Hop<'a> {
+    pub(super) fn between(at: [usize; 2], up: &'a Vantage, down: &'a Vantage) -> Hop<'a> {
+        let [is_guessed, may_skip_tap, is_sprayed, is_half_seen, is_down_partial] = [false; 5];
+        Hop { up, down, at, is_guessed, may_skip_tap, is_sprayed, is_half_seen, is_down_partial }
+    }
+
     pub(super) fn link(&self) -> Link {
         (self.up.tap, self.down.tap)
     }
@@ -111,14 +120,7 @@ impl Vantages {
                 let votes = self.upstream_votes(first, second, peer);
                 let (up, down, at) =
                     if votes < 0 { (second, first, [1, 0]) } else { (first, second, [0, 1]) };
-                hops.push(Hop {
-                    up,
-                    down,
-                    at,
-                    is_guessed: votes == 0,
-                    may_skip_tap: false,
-                    is_sprayed: false,
-                });
+                hops.push(Hop { is_guessed: votes == 0, ..Hop::between(at, up, down) });
             }
             return hops;
         }
@@ -150,7 +152,10 @@ impl Vantages {
                 all().any(|full| end.shares_out_with(other, full) && order_by_time(end, other, peer) == 0)
             })
         };
-        let hop = |(&(first, up), &(second, down))| Hop {
+        let is_partial = |place| place > 0 && self.misses_much(&chain, place);
+        let hop = |(place, (&(first, up), &(second, down)))| Hop {
+            is_half_seen: is_partial(place) || is_partial(place + 1),
+            is_down_partial: is_partial(place + 1) || is_on_branch(down),
             up,
             down,
             at: [first, second],
@@ -158,7 +163,14 @@ impl Vantages {
             is_sprayed: is_on_branch(up) || is_on_branch(down),
             may_skip_tap: has_rival(up, down) || has_rival(down, up) || skips_handshakes_tap(first..second),
         };
-        hops.extend(chain.iter().zip(chain.iter().skip(1)).map(hop).filter(|hop| hop.up.tap != hop.down.tap));
+        hops.extend(
+            chain
+                .iter()
+                .zip(chain.iter().skip(1))
+                .enumerate()
+                .map(hop)
+                .filter(|hop| hop.up.tap != hop.down.tap),
+        );
         hops.iter_mut().for_each(|hop| hop.may_skip_tap |= hop.is_sprayed);
         hops
     }
@@ -256,6 +268,9 @@ impl Vantages {
             }
             self.settle_losses(context.ack, Some(segment.short_time()));
         }
+        if is_late {
+            self.edit_extras(|extras| extras.tally(sighting.at).set_late());
+        }
         if is_late || (is_syn && !self.list.iter().enumerate().all(is_included)) {
             self.edit_extras(|extras| extras.join = Some(join));
         }
@@ -296,6 +311,9 @@ impl Vantages {
         if active < 2 || (has_arrived && self.on_route().count() == active && !self.active().any(owes_repeat))
         {
             self.edit_extras(|extras| extras.join = None);
+            if self.list.len() == 2 && sender.stream.counters().repeats == 0 {
+                self.edit_extras(Extras::clear_balance);
+            }
         }
     }
 

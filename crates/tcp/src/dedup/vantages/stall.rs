@@ -10,6 +10,7 @@ use crosstap_timing::{BOOKING_PERIOD, ShortMicros};
 
 use super::Vantages;
 use super::delay::Probe;
+use super::extras::Extras;
 use super::route::Hop;
 use super::series_score::SeriesScore;
 use super::set::VantageSet;
@@ -156,6 +157,7 @@ impl Vantages {
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage) && !vantage.is_cut_off()) {
             vantage.silence = vantage.silence.without_retries();
         }
+        self.settle_balance(progress.ack);
         self.settle_losses(progress.ack, None);
         self.settle_samples(sender, progress.ack);
         self.resends.iter_mut().for_each(|resends| resends.restart(&mut self.list, sender.stream.next));
@@ -173,9 +175,15 @@ impl Vantages {
             vantage.pending_copies = vantage.pending_copies.saturating_sub(pending_at_all)
         });
         if self.active().count() > 1 {
+            let lacking = |own: &Vantage| sender.stream.counters().repeats.saturating_sub(own.repeats());
+            let raised = Vec::from_iter(self.list.iter().map(lacking));
+            self.edit_extras(|extras| {
+                raised.iter().enumerate().for_each(|(at, &by)| extras.tally(at).raise(by))
+            });
             self.equalize_counters(sender.stream.counters());
         } else {
             self.list[at].stream = Stream::default();
+            self.edit_extras(Extras::clear_balance);
         }
         self.edit_extras(|extras| extras.clear_tallies());
     }
