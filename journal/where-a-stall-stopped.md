@@ -75,6 +75,7 @@ Two taps that shared out the packets between two full ones passed for a link, an
 
 ## What is left
 
+[The outermost taps](who-neighbours-whom.md) have since mended this.
 Retransmissions of bytes from before a tap joined count on no link, since their originals may have taken another route. That also holds for taps that stay on the route: 46 of 298 losses were missed around a move.
 A sampled mirror joins late too, and a link between two full taps behind it had 222 of 258. Taps behind a new first tap now go on counting, which gives 252, and 245 if it shows every second packet.
 The price is that the new first link's later loss can be low by those repeats. A whole remedy needs the count for each pair of taps, not for each tap.

@@ -35,6 +35,10 @@ pub struct Passage {
     pub down: TapId,
     /// Only the taps' clocks say which of them is upstream.
     pub is_guessed: bool,
+    /// A third tap may stand between them, since only stamps that may jitter put it elsewhere.
+    pub is_unsure: bool,
+    /// One of them has missed much of the direction.
+    pub may_be_sampled: bool,
     /// The packets that entered the link.
     pub packets: u64,
     /// The packets with data or a FIN. Only their loss shows, since only they are sent again.

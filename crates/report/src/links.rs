@@ -8,6 +8,7 @@ use crosstap_timing::CaptureTime;
 
 use crate::dead_links::DeadLink;
 use crate::measures::{Cells, count, is_much, percent};
+use crate::neighbours::is_sampled;
 use crate::text::Value;
 use crate::view::View;
 use crate::{By, ReportKind};
@@ -27,6 +28,7 @@ impl<'a> View<'a> {
     pub fn links(self) -> impl Iterator<Item = &'a (RowKey, LinkStats)> {
         self.summary.tables.links.rows().iter().filter(move |&&(key @ (up, down), ref link)| {
             (self.link_packets(key, link) != Some(0) || may_have_lost(link))
+                && !self.false_links.contains(key)
                 && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
                 && self.query.link.as_ref().is_none_or(|name| *name == self.link_name(key))
         })
@@ -45,6 +47,9 @@ impl<'a> View<'a> {
         link: &LinkStats,
         counts: fn(&LinkStats) -> [Count; 2],
     ) -> Option<u64> {
+        if is_much(self.false_links.strays((up, down)).packets, link.packets.get()) {
+            return None;
+        }
         let all = |link| counts(link)[0].get();
         let none = LinkStats::default();
         let opposite = self.summary.tables.links.get((down, up)).unwrap_or(&none);
@@ -73,7 +78,8 @@ impl<'a> View<'a> {
 
     /// The links that lost segments, worst first.
     pub fn lossy_links(self) -> Vec<&'a (RowKey, LinkStats)> {
-        let mut links: Vec<_> = self.links().filter(|(_, link)| link.lost.get() > 0).collect();
+        let mut links: Vec<_> =
+            self.links().filter(|(_, link)| link.lost.get() > 0 && !is_sampled(link)).collect();
         links.sort_by_key(|(key, link)| (Reverse(link.lost.get()), self.names(*key)));
         links
     }
@@ -82,7 +88,9 @@ impl<'a> View<'a> {
     /// nothing, unless one was asked for by name.
     pub fn link_rows(self) -> Vec<Cells> {
         let lists_all = self.query.link.is_some() || self.kind != ReportKind::Loss;
-        let listed = self.links().filter(|(_, link)| lists_all || may_have_lost(link));
+        let listed = self
+            .links()
+            .filter(|(key, link)| lists_all || may_have_lost(link) || self.false_links.strays(*key).lost > 0);
         let mut links: BTreeMap<_, _> = listed.map(|row| (self.names(row.0), Some(row))).collect();
         for dead in self.dead_links.iter().filter(|_| self.kind.has_loss()) {
             let ends = [Some(&*dead.up), Some(&*dead.down)];
@@ -132,10 +140,9 @@ impl<'a> View<'a> {
         }
         let segments = self.link_segments(row);
         // Around a line or a route change, a loss and its segment can be booked apart.
-        let lost = link
-            .filter(|link| knows_loss(link))
-            .zip(segments)
-            .map(|(link, segments)| link.lost.get().min(segments));
+        let knows_loss = row.is_some_and(|(key, link)| self.knows_loss(*key, link));
+        let lost =
+            link.filter(|_| knows_loss).zip(segments).map(|(link, segments)| link.lost.get().min(segments));
         let is_doubted = |&(key, _): &(RowKey, _)| {
             self.doubted_links.iter().any(|dead| dead.name() == self.link_name(key))
         };
@@ -145,13 +152,33 @@ impl<'a> View<'a> {
         let lost = lost.filter(|_| !upstream.is_some_and(|tap| tap.traffic.has_merged_frames()));
         let lost = lost
             .filter(|_| !link.is_some_and(|link| is_much(link.left_out_packets.get(), link.packets.get())));
+        let known_loss = |value| if knows_loss { known(value) } else { Value::Null };
         let losses = vec![
-            ("lost_between_taps", known(|link| knows_loss(link).then_some(link.lost.0))),
-            ("directions", known(|link| knows_loss(link).then_some(link.lossy_directions.0.max(0)))),
+            ("lost_between_taps", known_loss(|link| Some(link.lost.0))),
+            ("directions", known_loss(|link| Some(link.lossy_directions.0.max(0)))),
             packets_cell,
             ("lost_pct", percent(lost, segments.unwrap_or(0))),
         ];
         if self.kind == ReportKind::Links { [losses, delays()].concat() } else { losses }
+    }
+
+    fn knows_loss(self, key: RowKey, link: &LinkStats) -> bool {
+        let maybe_lost = link.doubts.maybe_lost.get().saturating_add(self.false_links.strays(key).lost);
+        let is_misplaced = is_sampled(link) && link.lost.get() > 0;
+        !is_misplaced && !is_much(maybe_lost, link.lost.get())
+    }
+
+    pub fn unordered_taps_note(self) -> Option<String> {
+        let taps = self.false_links.unordered_taps();
+        let mut names = Vec::from_iter(taps.iter().filter_map(|&tap| self.name(tap)));
+        names.sort_unstable();
+        taps.iter().any(|&tap| self.is_wanted_tap(tap)).then(|| {
+            format!(
+                "No TTL orders the taps {}, and their stamps contradict each other. So links among them are not listed, \
+                 and their loss is only in the totals.",
+                names.join(", ")
+            )
+        })
     }
 
     /// The packets whose loss would show. Before version 4, all packets stand in for them.
@@ -214,11 +241,7 @@ impl<'a> View<'a> {
 }
 
 fn may_have_lost(link: &LinkStats) -> bool {
-    link.lost.get() > 0 || link.maybe_lost.get() > 0
-}
-
-fn knows_loss(link: &LinkStats) -> bool {
-    !is_much(link.maybe_lost.get(), link.lost.get())
+    link.lost.get() > 0 || link.doubts.maybe_lost.get() > 0
 }
 
 fn delay_mean_us(link: &LinkStats) -> Option<i64> {

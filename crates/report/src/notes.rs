@@ -34,7 +34,8 @@ impl Doubts {
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         self.has_acks |=
             summary.tables.links.rows().iter().any(|(_, link)| link.segments.has_acks && link.lost.get() > 0);
-        self.has_unordered |= summary.tables.links.rows().iter().any(|(_, link)| link.maybe_lost.get() > 0);
+        self.has_unordered |=
+            summary.tables.links.rows().iter().any(|(_, link)| link.doubts.maybe_lost.get() > 0);
         self.has_late_gap |= summary.tables.absences.rows().iter().any(|(_, absence)| absence.is_late);
         self.precedes_version_5 |= summary.tables.precedes_version_5;
         if summary.is_abandoned {
@@ -105,7 +106,7 @@ impl Doubts {
              over a tenth, the rest gives no rate or mean.",
         );
         note(
-            self.has_unordered && kind.has_loss() && is_of_links,
+            (self.has_unordered || view.false_links.have_loss()) && kind.has_loss() && is_of_links,
             "Some segments may have been lost among taps whose order nothing shows, that see only a share of the packets, \
              or whose clocks moved, and are on no link. A link's loss is null where that may be over a tenth of it.",
         );

@@ -22,6 +22,7 @@ use crate::load::{Amendments, SMALLEST};
 use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
 use crate::moves::SiteMoves;
+use crate::neighbours::FalseLinks;
 use crate::notes::Doubts;
 use crate::time::now;
 use crate::time_rows::TimeRows;
@@ -53,7 +54,9 @@ pub async fn report_with_open(
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
-    let blank = View { summary, kind, by, scope, query, missing, dead_links: &[], doubted_links: &[] };
+    let false_links = &FalseLinks::default();
+    let blank =
+        View { summary, kind, by, scope, query, missing, false_links, dead_links: &[], doubted_links: &[] };
     let earlier = Earlier::of(query, by)?;
     let mut table = match query.ranked_connections() {
         Some(filter) => {
@@ -196,7 +199,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         .chain(verdict.problem)
         .collect();
     let [dead_links, doubted_links] = &finder.finish(query);
-    let view = View { summary: &all, missing: &missing, dead_links, doubted_links, ..blank };
+    let false_links = &FalseLinks::of(&all);
+    let view = View { summary: &all, missing: &missing, false_links, dead_links, doubted_links, ..blank };
     let nothing = Aggregate::default();
     let unfollowed = match kind {
         ReportKind::Handshakes => unfollowed_minutes(sink, &range, doubts.abandoned()).await?,
@@ -230,6 +234,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         notes: [
             Vec::from_iter(verdict.note),
             view.dead_link_notes(),
+            Vec::from_iter(view.unordered_taps_note().filter(|_| is_of_links)),
             doubts.notes(view, is_of_links),
             pauses::report_notes(&paused, sample),
             earlier_doubt.into_iter().chain(unfollowed).chain(unrevised).chain(expiry).collect(),

@@ -9,6 +9,7 @@ use crate::By;
 use crate::load::LoadedMinutes;
 use crate::measures::{Cells, forget_rates};
 use crate::missing::MissingTaps;
+use crate::neighbours::FalseLinks;
 use crate::pauses::sampled_cell;
 use crate::text::Value;
 use crate::view::{NO_KEY, View};
@@ -111,7 +112,8 @@ impl<'a> TimeRows<'a> {
 impl OpenRow {
     fn close(self, blank: View) -> TimeRow {
         let OpenRow { minutes, sums, sample, missing } = self;
-        let view = View { summary: &sums, missing: &missing, ..blank };
+        let false_links = &FalseLinks::of(&sums);
+        let view = View { summary: &sums, false_links, missing: &missing, ..blank };
         let mut last = Cells::new();
         let (has_traffic, mut measures) = if view.query.link.is_some() {
             let link = view.links().next();

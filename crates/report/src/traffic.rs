@@ -17,6 +17,7 @@ use crate::measures::{
     measures,
 };
 use crate::missing::MissingTaps;
+use crate::neighbours::FalseLinks;
 use crate::report::{has_traffic, look_back};
 use crate::text::Value;
 use crate::view::View;
@@ -115,7 +116,9 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
         links
     });
     let (kind, by, scope) = (ReportKind::Loss, By::Link, Scope::Total);
-    let view = View { summary: &summary, kind, by, scope, query, missing, dead_links, doubted_links };
+    let false_links = &FalseLinks::of(&summary);
+    let view =
+        View { summary: &summary, false_links, kind, by, scope, query, missing, dead_links, doubted_links };
 
     let (mut places, mut omitted) = (Vec::new(), Vec::new());
     for (by, scope, most) in PLACES {

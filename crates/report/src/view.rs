@@ -11,6 +11,7 @@ use crate::measures::{
     Cells, Hidden, failed_handshakes, later_measures, measures, mirror_loss, percentiles, weight,
 };
 use crate::missing::MissingTaps;
+use crate::neighbours::FalseLinks;
 use crate::text::Value;
 use crate::{By, Query, ReportKind, clock_offsets};
 
@@ -32,6 +33,8 @@ pub struct View<'a> {
     pub dead_links: &'a [DeadLink],
     /// The links that may have been dead.
     pub doubted_links: &'a [DeadLink],
+    /// Those of `summary`.
+    pub false_links: &'a FalseLinks,
 }
 
 impl<'a> View<'a> {

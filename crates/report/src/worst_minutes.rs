@@ -24,12 +24,13 @@ impl WorstMinutes {
         }
     }
 
-    /// Ends a link's row, which begins with its taps. A link that lost nothing has no worst minute.
+    /// Ends a link's row, which begins with its taps. A link whose loss is none or unknown has no worst minute.
     pub fn extend(&self, row: &mut Cells) {
         let worst = match &row[..] {
             [(_, Value::Text(up)), (_, Value::Text(down)), ..] => self.0.get(&[up.clone(), down.clone()]),
             _ => None,
         };
+        let worst = worst.filter(|_| !row.contains(&("lost_between_taps", Value::Null)));
         let start = |&(minute, _): &(u64, u64)| Value::Time(minute_start(minute));
         row.push(("worst_minute", worst.map_or(Value::Null, start)));
         row.push(("worst_minute_lost", worst.map_or(Value::Null, |&(_, lost)| count(lost))));

@@ -999,14 +999,12 @@ fn a_clock_that_steps_leaves_its_links_loss_right_or_null() {
 }
 
 #[test]
-#[should_panic(expected = "the taps are no neighbours")]
 fn a_clock_that_steps_lists_only_neighbours_as_links() {
     let losses = reported_losses(|tap, time_us| if tap == 0 && time_us > 12 * SECOND { 200_000 } else { 0 });
     assert!(losses.keys().eq(["ab", "ba", "bc", "cb"]), "the taps are no neighbours: {losses:?}");
 }
 
 #[test]
-#[should_panic(expected = "the taps are no neighbours")]
 fn stamps_that_jitter_past_another_taps_name_only_neighbours() {
     assert_eq!(links_of_one_loss(|_, _| 0), [Some((1, 0)); 400]);
     let scatter_us = |time_us: i64| time_us.wrapping_mul(0x9e37_79b9_7f4a_7c15_u64 as i64) >> 51;

@@ -6,6 +6,7 @@ mod directions;
 mod ends;
 mod gaps;
 mod grouping;
+mod links;
 mod pipes;
 mod rotations;
 mod spans;

@@ -61,15 +61,19 @@ impl BookedLinks {
         if booking.passages.iter().flatten().any(Passage::is_news) {
             let time =
                 record.first_seen.max(record.last_seen.saturating_sub(BOOKING_PERIOD))..record.last_seen;
-            let is_sure = |own: &&Passage| {
-                own.is_of_stall() || !marks.clock_moves.disorder((own.up, own.down), &time, now)
-            };
-            if booking.passages.iter().flatten().all(|own| is_sure(&own)) {
+            let is_in_order = |own: &Passage| !marks.clock_moves.disorder((own.up, own.down), &time, now);
+            if booking.passages.iter().flatten().all(is_in_order) {
                 out.book_links(&booking);
             } else {
                 let passages = [0, 1].map(|at| {
                     let new = period.traffic[at].counts[Traffic::LOST_BETWEEN_TAPS];
-                    let told = |own| if is_sure(&own) { *own } else { doubted(own, new) };
+                    // The clock may also have taken its tap out from between two others.
+                    let has_third_tap = booking.passages[at].len() > 1;
+                    let told = |own: &Passage| {
+                        let told =
+                            if own.is_of_stall() || is_in_order(own) { *own } else { doubted(own, new) };
+                        Passage { is_unsure: has_third_tap, ..told }
+                    };
                     booking.passages[at].iter().map(told).collect()
                 });
                 out.book_links(&LinkBooking { passages, ..booking });
@@ -99,10 +103,10 @@ impl BookedLinks {
 
 /// What is left of a passage while a clock at one of its ends is out of order. Any of its direction's `new` loss may be its own.
 fn doubted(passage: &Passage, new: i64) -> Passage {
-    let &Passage { up, down, packets, segments, is_guessed, lost, maybe_lost, .. } = passage;
+    let &Passage { up, down, packets, segments, is_guessed, may_be_sampled, lost, maybe_lost, .. } = passage;
     let unplaced = lost.saturating_abs().max(new.try_into().unwrap_or(i32::MAX));
     let maybe_lost = maybe_lost.saturating_add(unplaced);
-    Passage { packets, segments, is_guessed, maybe_lost, ..Passage::between(up, down) }
+    Passage { packets, segments, is_guessed, may_be_sampled, maybe_lost, ..Passage::between(up, down) }
 }
 
 /// Books the loss of stalls in the totals as the links have it: in the minute of the fault, and whatever the gaps.

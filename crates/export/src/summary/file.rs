@@ -102,23 +102,17 @@ impl Extended for Aggregate {
 
 impl Extended for LinkStats {
     type More = (Segments, BTreeMap<u8, u32>, Option<i32>);
-    type Newest = Count;
+    type Newest = super::links::LinkDoubts;
 
     fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.segments, self.unseen.clone(), self.least_known_delay_us), self.maybe_lost)
+        ((self.segments, self.unseen.clone(), self.least_known_delay_us), self.doubts)
     }
 
-    fn with(self, more: Option<Self::More>, maybe_lost: Option<Self::Newest>) -> LinkStats {
+    fn with(self, more: Option<Self::More>, doubts: Option<Self::Newest>) -> LinkStats {
         let packets =
             Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
         let (segments, unseen, least_known_delay_us) = more.unwrap_or((packets, BTreeMap::new(), None));
-        LinkStats {
-            segments,
-            unseen,
-            least_known_delay_us,
-            maybe_lost: maybe_lost.unwrap_or_default(),
-            ..self
-        }
+        LinkStats { segments, unseen, least_known_delay_us, doubts: doubts.unwrap_or_default(), ..self }
     }
 }
 

@@ -57,9 +57,19 @@ pub struct LinkStats {
     /// The shortest delay of a direction whose way was not guessed.
     #[serde(skip)]
     pub least_known_delay_us: Option<i32>,
-    /// Segments lost among taps whose order is unknown, and so perhaps here. They are not in `lost`.
     #[serde(skip)]
+    pub doubts: LinkDoubts,
+}
+
+/// What single directions could not decide of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkDoubts {
+    /// Segments lost among taps whose order is unknown, and so perhaps here. They are not in `lost`.
     pub maybe_lost: Count,
+    /// The packets of passages that were [unsure](Passage::is_unsure)...
+    pub unsure_packets: Count,
+    /// ...and of those that [may be sampled](Passage::may_be_sampled).
+    pub sampled_packets: Count,
 }
 
 /// Counts the packets that entered a link and whose loss would show: those with data or a FIN.
@@ -82,7 +92,9 @@ impl Merge for LinkStats {
         self.guessed_packets.merge(&other.guessed_packets);
         self.left_out_packets.merge(&other.left_out_packets);
         self.lost.merge(&other.lost);
-        self.maybe_lost.merge(&other.maybe_lost);
+        self.doubts.maybe_lost.merge(&other.doubts.maybe_lost);
+        self.doubts.unsure_packets.merge(&other.doubts.unsure_packets);
+        self.doubts.sampled_packets.merge(&other.doubts.sampled_packets);
         self.lossy_directions.merge(&other.lossy_directions);
         self.has_version_1 |= other.has_version_1;
         self.least_delay_us = least(self.least_delay_us, other.least_delay_us);
@@ -220,8 +232,11 @@ impl LinkStats {
 
     fn add_traffic(&mut self, passage: &Passage, booking: &LinkBooking) {
         self.packets.add(passage.packets.cast_signed());
-        self.maybe_lost.add(passage.maybe_lost.into());
-        self.guessed_packets.add(if passage.is_guessed { passage.packets.cast_signed() } else { 0 });
+        let packets_if = |holds: bool| if holds { passage.packets.cast_signed() } else { 0 };
+        self.doubts.maybe_lost.add(passage.maybe_lost.into());
+        self.doubts.unsure_packets.add(packets_if(passage.is_unsure));
+        self.doubts.sampled_packets.add(packets_if(passage.may_be_sampled));
+        self.guessed_packets.add(packets_if(passage.is_guessed));
         self.segments.all.add(passage.segments.cast_signed());
         self.segments.guessed.add(if passage.is_guessed { passage.segments.cast_signed() } else { 0 });
         if let Some(delay_us) = passage.delay_us {

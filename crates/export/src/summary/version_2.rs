@@ -34,7 +34,7 @@ impl From<LinkStatsV2> for LinkStats {
         let last_period =
             old.bypassed_seconds.checked_ilog2().map(|second| u64::from(second) * SECOND / BOOKING_PERIOD);
         LinkStats {
-            maybe_lost: Count(0),
+            doubts: Default::default(),
             packets: old.packets,
             segments: Segments::default(),
             unseen: Default::default(),

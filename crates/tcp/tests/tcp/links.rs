@@ -443,8 +443,7 @@ fn no_link_skips_a_tap_wherever_a_booking_falls_in_a_connections_start() {
 }
 
 #[test]
-#[should_panic(expected = "a link skips a tap")]
-fn no_link_skips_a_tap_whose_stamps_cross_the_next_in_a_handshake() {
+fn no_link_is_sure_that_skips_a_tap_whose_stamps_cross_the_next_in_a_handshake() {
     let along_route = |packet: Sighting| {
         let [first, last] = if packet.segment.sender == Side::Low { [A, D] } else { [D, A] };
         [packet.at(first), packet.routed(C, 3.0), packet.routed(C, 1.0).routed(last, 1.0)]
@@ -454,8 +453,10 @@ fn no_link_skips_a_tap_whose_stamps_cross_the_next_in_a_handshake() {
     let mut all = Vec::from_iter(dressed(sent, Headers::Ids).into_iter().flat_map(along_route));
     all.sort_by_key(|sighting| sighting.segment.time);
     for (line, sender) in (1..all.len()).flat_map(|line| [(line, Side::Low), (line, Side::High)]) {
-        let links = losses(&book(sender, &[all[..line].to_vec(), all[line..].to_vec()]).0);
-        assert!(links.iter().all(|&((up, down), _)| up == C || down == C), "a link skips a tap: {links:?}");
+        let booked = book(sender, &[all[..line].to_vec(), all[line..].to_vec()]).0;
+        let sure = Vec::from_iter(booked.iter().flatten().filter(|own| !own.is_unsure));
+        assert!(sure.iter().all(|own| own.up == C || own.down == C), "a link skips a tap: {sure:?}");
+        assert!(sure.len() >= 2, "{line}: {booked:?}");
     }
 }
 

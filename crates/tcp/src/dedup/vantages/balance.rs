@@ -92,7 +92,7 @@ impl Vantages {
             chain.filter(|&(at, own)| lacks(own) == least && !is_partial(at)).filter_map(|(at, own)| {
                 Some((at, own, own.repeats().saturating_sub(self.tally(at).repeats_not_shown()?)))
             });
-        let ((from, up, shown_up), (to, down, shown_down)) = (whole.next()?, whole.last()?);
+        let ((from, up, shown_up), (to, down, shown_down)) = (whole.next()?, whole.next_back()?);
         (up.tap != down.tap)
             .then(|| (Hop::between([from, to], up, down), shown_up.saturating_sub(shown_down)))
     }

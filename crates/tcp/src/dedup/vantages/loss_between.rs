@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::Vantages;
 use super::balance::Balance;
 use super::extras::{Link, LinkLoss};
+use super::neighbours::Certainty;
 use super::repeat_tally::RepeatTally;
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip, unordered_links};
 use super::vantage::Vantage;
@@ -84,7 +85,11 @@ impl Vantages {
             losses.iter().fold(unnamed.saturating_add(unordered), |sum, &(_, lost)| sum.saturating_add(lost));
         let is_of_whole_taps =
             !spanned.is_empty() && losses.iter().all(|(link, lost)| *lost == 0 || spanned.contains(link));
-        Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst), is_of_whole_taps })
+        let is_doubtful = |hop: &Hop| {
+            hop.link() == worst && self.adjacency(hop, peer.vantages.as_deref()) == Certainty::Doubtful
+        };
+        let worst = (most > 0 && !hops.iter().any(is_doubtful)).then_some(worst);
+        Some(LossBetweenTaps { lost, worst, is_of_whole_taps })
     }
 
     /// Whether a link's repeats may be those of a proxy between its taps, whose fresh TTL puts them in the wrong order.
@@ -147,7 +152,7 @@ impl Vantages {
         let known = self.link_losses().iter().filter(|entry| !entry.is_only_booked);
         let mut losses: SmallVec<[_; 4]> = known.map(|entry| (entry.link, entry.settled)).collect();
         for hop in hops.iter().filter(|hop| !self.has_sampled_end(hop, ack)) {
-            let lost = if hop.may_skip_tap || hop.is_half_seen { 0 } else { self.lost_on(hop, ack) };
+            let lost = if hop.may_skip_tap { 0 } else { self.lost_on(hop, ack) };
             match losses.iter_mut().find(|(link, _)| *link == hop.link()) {
                 Some((_, sum)) => *sum = sum.saturating_add(lost),
                 None => losses.push((hop.link(), lost)),

@@ -7,6 +7,7 @@ use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ShortMicros, SignedShortMicro
 use super::Vantages;
 use super::balance::Balance;
 use super::extras::{Link, LinkLoss};
+use super::neighbours::Certainty;
 use super::route::Hop;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags, is_segment};
@@ -49,6 +50,7 @@ impl Connection {
                 sender,
                 ack: peer.highest_ack(),
                 sees_peer: peer.sightings > 0,
+                peer: peer.vantages.as_deref(),
                 last: full.last,
                 lag: rules.short_lag(),
             };
@@ -89,6 +91,7 @@ pub(super) struct BookingMoment<'a> {
     sender: &'a HalfConnection,
     pub(super) ack: Option<SeqNumber>,
     sees_peer: bool,
+    peer: Option<&'a Vantages>,
     /// The connection's latest packet.
     last: CaptureTime,
     pub(super) lag: ShortMicros,
@@ -145,6 +148,8 @@ impl Vantages {
     fn passages(&self, hops: &[Hop], moment: &BookingMoment, direction: BookedDirection) -> Passages {
         let passage = |hop: &Hop| Passage {
             is_guessed: hop.is_guessed,
+            is_unsure: hops.len() > 1 && self.adjacency(hop, moment.peer) < Certainty::Certain,
+            may_be_sampled: hop.is_sprayed || hop.is_half_seen || self.may_be_sampled(hop, moment.ack),
             delay_us: hop.down.timing.freshly_after(hop.up.timing).map(SignedShortMicros::as_micros),
             fate: moment.fate(hop, direction.packets),
             idle_seconds: !self.crossed_seconds(hop),

@@ -136,6 +136,8 @@ impl Vantages {
             chain.iter().any(|&(_, third)| {
                 ![end.tap, other_end.tap].contains(&third.tap)
                     && end.ttl == third.ttl
+                    // Between two that have seen the same repeats, it would have seen them too.
+                    && (end.repeats() != other_end.repeats() || third.repeats() >= end.repeats())
                     && self.order_by_ttl(end, third) == 0
                     && order_by_time(end, third, peer) == 0
                     && filled_behind(end, third) == 0
@@ -319,7 +321,7 @@ impl Vantages {
 
     /// Positive if `own` is upstream of `other`. Any one sign can mislead, so two outweigh the third: a middlebox may
     /// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
-    fn upstream_votes(&self, own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
+    pub(super) fn upstream_votes(&self, own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
         let by_time = order_by_time(own, other, peer);
         let by_ttl = self.order_by_ttl(own, other);
         let shown = |vantage: &Vantage| (vantage.repeats(), !vantage.is_cut_off());
@@ -327,11 +329,15 @@ impl Vantages {
         let (up, down) = if by_loss > 0 { (own, other) } else { (other, own) };
         // Repeats alone may be those of a proxy, which sets the TTL too.
         let is_borne_out = down.is_cut_off() || filled_behind(up, down) > 0;
+        // A proxy would have set the TTL, so jitter is the likelier cause of a short round trip against the repeats.
+        let is_jitter = (by_time * by_loss < 0 && by_ttl == 0 && self.list.len() > 2)
+            && RoundTrip::between(own, other, peer).is_some_and(|trip| !trip.is_firm());
+        let by_time = if is_jitter { 0 } else { by_time };
         6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
     }
 
     /// 1 if `own` has the higher TTL, -1 if `other` has, and 0 if they are equal or unknown.
-    fn order_by_ttl(&self, own: &Vantage, other: &Vantage) -> i32 {
+    pub(super) fn order_by_ttl(&self, own: &Vantage, other: &Vantage) -> i32 {
         // A new TTL may have reached only one of the two so far.
         let ttl = |vantage: &Vantage| {
             let formers =
@@ -358,23 +364,42 @@ fn order_by_time(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32
     }
 }
 
-/// 1 if the round trip between two taps shows that `own` is upstream, -1 if `other` is, and 0 if it is unknown or too short.
-pub(super) fn order_by_round_trip(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
-    // The offset between two clocks is in both directions' delays, and so not in their difference.
-    let round_trip = peer.and_then(|peer| {
-        let at_tap = |tap| peer.active().find(|vantage| vantage.tap == tap);
+/// The delays from one tap to another and back, each by their own clocks. The offset between those is not in the sum.
+pub(super) struct RoundTrip {
+    pub(super) out: SignedMicros,
+    pub(super) back: SignedMicros,
+    is_steady: bool,
+    /// See [`routers_between`].
+    routers: i64,
+}
+
+impl RoundTrip {
+    /// Whether no jitter explains it.
+    pub(super) fn is_firm(&self) -> bool {
+        self.is_steady || (self.out + self.back).abs() >= LEAST_ROUND_TRIP_AGAINST_ROUTERS
+    }
+
+    pub(super) fn between(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> Option<RoundTrip> {
+        let at_tap = |tap| peer?.active().find(|vantage| vantage.tap == tap);
         let all @ [_, _, own_back, other_back] = [own, other, at_tap(own.tap)?, at_tap(other.tap)?];
         let [out, back] =
             [other.timing.after(own.timing)?.signed(), own_back.timing.after(other_back.timing)?.signed()];
         // With equal clocks, the way back is a second sample of the delay.
         let is_steady = all.iter().all(|own| own.timing.is_steady()) || (out - back).abs() <= ROUNDING;
-        let duration = out + back;
-        let least = match routers_between(all.map(|own| own.ttl)) * duration.as_micros().signum() {
-            _ if is_steady => LEAST_STEADY_ROUND_TRIP,
-            ..0 if peer.list.len() > 2 => LEAST_ROUND_TRIP_AGAINST_ROUTERS,
-            _ => LEAST_ROUND_TRIP,
-        };
-        (duration.abs() >= least).then_some(duration)
-    });
-    round_trip.map_or(0, |duration| duration.as_micros().signum()) as i32
+        Some(RoundTrip { out, back, is_steady, routers: routers_between(all.map(|own| own.ttl)) })
+    }
+}
+
+/// 1 if the round trip between two taps shows that `own` is upstream, -1 if `other` is, and 0 if it is unknown or too short.
+pub(super) fn order_by_round_trip(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
+    let Some(RoundTrip { out, back, is_steady, routers }) = RoundTrip::between(own, other, peer) else {
+        return 0;
+    };
+    let order = (out + back).as_micros().signum();
+    let least = match routers * order {
+        _ if is_steady => LEAST_STEADY_ROUND_TRIP,
+        ..0 if peer.is_some_and(|peer| peer.list.len() > 2) => LEAST_ROUND_TRIP_AGAINST_ROUTERS,
+        _ => LEAST_ROUND_TRIP,
+    };
+    if (out + back).abs() >= least { order as i32 } else { 0 }
 }

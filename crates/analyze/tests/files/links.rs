@@ -1,0 +1,134 @@
+//! Which taps `report links` takes for neighbours.
+
+use std::collections::BTreeMap;
+
+use crate::build::*;
+
+const DOWNLOADS: u16 = 400;
+const TTL: usize = 22;
+
+/// Each listed link with its loss.
+type Listed = BTreeMap<String, Option<i64>>;
+/// How many records name each link.
+type Named = BTreeMap<(u16, u16), u16>;
+
+/// Downloads through c, b and a, which are 300 µs apart. Each loses a segment just before a.
+struct Series {
+    /// Whether routers stand between the taps.
+    is_routed: bool,
+    segments: u32,
+    /// How late a tap stamps a packet, given a number that is random for it and below 1,000.
+    late_us: Box<dyn Fn(usize, i64) -> i64>,
+    /// Whether b shows a download's packet, given such a number.
+    middle_shows: fn(u16, i64) -> bool,
+}
+
+impl Series {
+    fn new(is_routed: bool) -> Series {
+        Series { is_routed, segments: 3, late_us: Box::new(|_, _| 0), middle_shows: |_, _| true }
+    }
+
+    fn frames(&self, place: usize) -> Vec<Frame> {
+        let mix = |bits: u64| (bits ^ bits >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let dice = |frame: &Frame| (mix(mix(frame.time_us.cast_unsigned())) >> 32).cast_signed() % 1_000;
+        let one = |at: u16| {
+            let mut frames = download(20_000 + at, i64::from(at) * 99_700, self.segments, 300_000);
+            let mut lost = frames.iter().find(|frame| frame.wire_len > 1000).unwrap().clone();
+            (lost.time_us, lost.data[18]) = (lost.time_us - 250_000, 0xff);
+            frames.extend((place > 0).then_some(lost));
+            frames.retain(|frame| place != 1 || (self.middle_shows)(at, dice(frame)));
+            frames
+        };
+        let mut frames = Vec::from_iter((0..DOWNLOADS).flat_map(one));
+        for frame in &mut frames {
+            let hops = if frame.is_clients { place } else { 2 - place } as u8;
+            frame.data[TTL] -= hops * u8::from(self.is_routed);
+            frame.time_us += i64::from(hops) * 300 + (self.late_us)(place, dice(frame));
+        }
+        frames.sort_by_key(|frame| frame.time_us);
+        frames
+    }
+
+    /// Asserts that the records have all the loss.
+    fn losses(&self) -> (Listed, Named) {
+        let names = ["a", "b", "c"];
+        let folder = Folder::of(&[0, 1, 2].map(|place| (names[place], pcap(&self.frames(place)))));
+        let (records, mut named) = (folder.run("a b c").records, BTreeMap::new());
+        let lost = records.iter().filter_map(|record| record.s2c.lost_between_taps).sum::<u32>();
+        assert_eq!(lost, u32::from(DOWNLOADS));
+        let links = records.iter().filter_map(|record| record.s2c.lost_between);
+        links.for_each(|link| *named.entry(link).or_default() += 1);
+        let row = |row: &serde_json::Value| {
+            let ends = ["upstream_tap", "downstream_tap"].map(|end| row[end].as_str().unwrap());
+            (ends.concat(), row["lost_between_taps"].as_i64())
+        };
+        (folder.links(&names).unwrap().iter().map(row).collect(), named)
+    }
+}
+
+fn rows<const N: usize>(rows: [(&str, i64); N]) -> Listed {
+    rows.into_iter().map(|(link, lost)| (link.to_owned(), Some(lost))).collect()
+}
+
+fn truth() -> (Listed, Named) {
+    (rows([("ab", 0), ("ba", 400), ("bc", 0), ("cb", 0)]), [((1, 0), DOWNLOADS)].into())
+}
+
+/// One tap stamps up to `most_us` late.
+fn jittering(is_routed: bool, tap: usize, most_us: i64) -> Series {
+    let late_us = move |own, dice| if own == tap { dice * most_us / 1_000 } else { 0 };
+    Series { late_us: Box::new(late_us), ..Series::new(is_routed) }
+}
+
+#[test]
+fn routers_order_taps_whose_stamps_cross_even_in_handshakes() {
+    for tap in 0..3 {
+        assert_eq!(jittering(true, tap, 4_000).losses(), truth(), "{tap}");
+    }
+}
+
+#[test]
+fn stamps_that_jitter_by_less_than_a_links_delay_order_taps_with_one_ttl() {
+    for tap in 0..3 {
+        assert_eq!(jittering(false, tap, 150).losses(), truth(), "{tap}");
+    }
+}
+
+#[test]
+fn taps_with_one_ttl_whose_stamps_cross_have_no_false_link() {
+    let (truth, _) = truth();
+    for (tap, most_us) in (0..3).flat_map(|tap| [500, 1_000, 4_000].map(|most_us| (tap, most_us))) {
+        let (listed, named) = jittering(false, tap, most_us).losses();
+        for (link, lost) in &listed {
+            let right = truth.get(link).copied().flatten();
+            let is_near = |right: i64| lost.is_none_or(|lost| (right * 9 / 10..=right).contains(&lost));
+            assert!(right.is_some_and(is_near), "{tap}, {most_us}: {listed:?}");
+        }
+        assert!(named.keys().all(|&(_, down)| down == 0), "the loss lies elsewhere: {named:?}");
+    }
+}
+
+#[test]
+fn a_sampled_mirrors_neighbours_are_no_link_and_its_own_links_have_no_wrong_loss() {
+    let samples: [fn(u16, i64) -> bool; 2] = [|_, dice| dice < 500, |_, dice| dice < 100];
+    for (middle_shows, segments) in
+        samples.into_iter().flat_map(|own| [3, 10].map(|segments| (own, segments)))
+    {
+        let (listed, _) = Series { segments, middle_shows, ..Series::new(true) }.losses();
+        let (truth, _) = truth();
+        assert!(listed.keys().eq(truth.keys()), "{segments}: {listed:?}");
+        assert!(
+            listed.iter().all(|(link, lost)| [None, truth[link]].contains(lost)),
+            "{segments}: {listed:?}"
+        );
+    }
+}
+
+#[test]
+fn a_route_that_goes_round_the_middle_tap_is_a_link() {
+    let expected = rows([("ab", 0), ("ba", 300), ("bc", 0), ("cb", 0), ("ac", 0), ("ca", 100)]);
+    for is_routed in [true, false] {
+        let series = Series { middle_shows: |at, _| at % 4 != 0, ..jittering(is_routed, 1, 150) };
+        assert_eq!(series.losses().0, expected);
+    }
+}
