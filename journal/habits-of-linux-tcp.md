@@ -15,9 +15,9 @@ Two taps in series and one tap each way gave figures like these.
 | Path MTU of 1,280 to 1,492 | 91, and 26 null | 4 | A bare ACK opens the hole in the middle of the parts |
 | The same without timestamps | 102 | 4 | The same |
 | The same with 4% loss | 91, and 25 null | 6 | A tail that fits is lost too, and resent with the parts |
-| The same at a tap that merges frames | 147, and 26 null | 153, and 26 null | [Now mostly null](#parts-that-are-merged-again) |
+| The same at a tap that merges frames | 147, and 26 null | 153, and 26 null | [Now null](#parts-that-are-merged-again) |
 | SYN-ACKs lost | 72 | 0 | |
-| The same without timestamps | 71 | 18 | Only the number of ACKs says which of two arrived |
+| The same without timestamps | 71 | 18 | [Now the ACKs are counted](#two-syn-acks-in-one-round) |
 | Late pushes, snap length 96 | 103 | 4 | Needless repeats without a D-SACK, as with whole headers |
 | The same with no edge of a SACK in the capture | 200 | 0, and 200 null | |
 | The same, picked up midway | 33 | 4 | As with whole headers |
@@ -63,7 +63,20 @@ These are the directions that are wrong in any column, and those that are null. 
 | No exception for reported bytes that were resent alone | 1 in 400 sound directions was null, as when one ACK answers new data and a repeated FIN |
 | That exception at taps in series too | 16 had a wrong `lost_between_taps`, against 3 |
 
-Left: flights whose new size shows only in plain ACKs, or in later frames. That needs the exact old size, and a check in the fast path.
+That left flights whose new size shows only in plain ACKs. Those take the fast path. So the receiver now keeps the bounds of one resent frame, and leaves the
+fast path until it has acknowledged that. An ACK or a SACK's edge inside the frame, and off the old bounds, is a fourth sign. Other connections pay nothing.
+
+A new lab compared each merged capture with the same one unmerged. Cells are the directions of 400 that differ at one tap, and are not null. The rule was developed on these.
+
+| Scenario | Three signs | With ACKs | With SACKs' edges too |
+|---|--:|--:|--:|
+| The MTU falls, two seeds | 38 and 51 | 0 and 0 | 0 and 0 |
+| The same without timestamps | 42 | 0 | 0 |
+| The same with 2% loss on two links | 48 | 8 | 1 |
+
+The last showed its part only when that was resent alone, which now counts too. With a steady MTU, no direction became null.
+Keeping only the first frame missed two directions at taps in series, so a frame that is no run of full segments replaces one that is.
+The exact MSS would spare the nulls under an MSS just below Ethernet's, but the compact handshake has no room for it.
 
 ## Cut-off D-SACKs
 
@@ -78,7 +91,10 @@ SYN-ACK. A flood of single SYNs stays compact. The rule of 50 ms alone is wrong 
 Giving way for any packet after a resent SYN-ACK also took ordinary retries at taps with differing clocks out of the compact state.
 
 Without timestamps the rule of 50 ms decides. That was first listed as a limit. But a model that checked the limits found that the client's bare ACKs
-equalled the SYN-ACKs that arrived, in all 400 connections. Counting them was not tried. In IPv6 they look like a mirror's copies.
+equalled the SYN-ACKs that arrived, in all 400 connections. So they are counted now, also where two SYN-ACKs share a timestamp. Behind a mirror that copies packets the rule of 50 ms stays.
+In 200 new connections without timestamps, 54 had a SYN-ACK that was lost and counted as needless. Six still do, and rightly, since an earlier one had arrived.
+If the first of two arrives and the second is lost before the client's ACK passes, the headers are those of the reverse. It then counts as lost, which it was, and not as needless.
+Counting every further ACK despite timestamps misread a capture that lacks one SYN-ACK, so only those count that no timestamp tells apart.
 
 ## Merged frames without a handshake
 

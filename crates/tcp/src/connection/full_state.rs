@@ -117,6 +117,7 @@ impl FullState {
             let is_late = pair.was_answered_long_ago(tap, segment, first, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
+        pair.follow_resent_frames(tap, segment, payloads);
         let cut = pair.sender.follow_recut(tap, segment, pair.peer, payloads);
         let mut context = SegmentContext {
             rtt,
@@ -158,11 +159,15 @@ impl FullState {
             || pair.sender.stream.start.is_after(segment.seq());
         let is_new_tap = segment.flags.any(Flags::SYN) && !pair.sender.taps().contains(&tap);
         let has_sack = segment.marks.any(Marks::SACK) || may_hide_dsack(segment, pair.sender.ack);
+        let may_answer_again = pair.sender.may_answer_syn_ack_again();
         if pair.sender.answers_resent_syn_ack(pair.peer) {
-            pair.peer.note_echoed_syn_ack(segment);
+            pair.note_first_answer(segment);
         }
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
+        if may_answer_again && !is_copy {
+            pair.sender.note_further_answer(segment, context.silence);
+        }
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
         pair.sender.follow_jumps(segment, ack_jumps && !is_copy, pair.peer);
         let is_retransmission = counted.retransmissions > counted_before.retransmissions;

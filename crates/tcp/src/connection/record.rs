@@ -216,6 +216,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
             *count = count.saturating_sub(1);
         }
     }
+    peer.count_needless_syn_acks(sender, full.payloads[side as usize], &mut counters.spurious);
     if let Some(surplus) = correction.map(|own| own.surplus) {
         copies = copies.saturating_add_signed(surplus.packets);
         copied_bytes = copied_bytes.saturating_add_signed(surplus.bytes);

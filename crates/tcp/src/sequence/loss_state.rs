@@ -2,14 +2,17 @@
 //!
 //! Most connections meet a little loss, so small counts stay in place, and a few [`Unmatched`] runs take a small box.
 //! The full one is held only while there are holes or many runs, or once there are gaps, large counts, runs of
-//! retransmissions without SACK, a flight that was cut anew, or SACKs that the capture cuts off.
+//! retransmissions without SACK, a flight that was cut anew, SACKs that the capture cuts off, or acknowledgements that
+//! must be looked at one by one.
 
 use crosstap_packet::Segment;
 
 use super::counters::SequenceCounters;
 use super::dsack::{CutSacks, PackedRuns, ResentRun, ResentRuns, Unmatched};
 use super::holes::{CaptureLoss, Holes};
-use super::recut::Recut;
+use super::recut::{Recut, ResentFrame};
+use super::syn_acks::SynAckAnswers;
+use crate::connection::HalfConnection;
 use crate::seq::SeqNumber;
 use crate::spare::Spares;
 use crate::stored::flat::FlatReader;
@@ -41,6 +44,9 @@ pub struct Boxed {
     pub(super) has_merged_parts: bool,
     /// Of the acknowledgements that this stream's sender has sent.
     pub(super) cut_sacks: CutSacks,
+    pub(super) syn_ack_answers: Option<SynAckAnswers>,
+    /// The peer's frame that those acknowledgements have yet to cover.
+    pub(super) awaited_frame: Option<ResentFrame>,
 }
 
 /// Seven counts, the retransmitted bytes and the repeated bytes.
@@ -48,13 +54,33 @@ type Small = ([u8; 7], u32, u32);
 
 const _: () = assert!(size_of::<LossState>() == 16);
 
-stored_struct!(Boxed { holes, capture_loss, counters, unmatched @ 4, recut @ 6, cut_sacks @ 6, has_merged_parts @ 6 });
+stored_struct!(Boxed {
+    holes,
+    capture_loss,
+    counters,
+    unmatched @ 4,
+    recut @ 6,
+    cut_sacks @ 6,
+    has_merged_parts @ 6,
+    syn_ack_answers @ 6,
+    awaited_frame @ 6
+});
 
 const NONE: LossState = LossState::Inline { counts: [0; 7], retransmitted_bytes: 0, repeated_bytes: 0 };
 
 thread_local! {
     static SPARE_RESENT: Spares<Box<Resent>> = const { Spares::new() };
     static SPARE_BOXED: Spares<Box<Boxed>> = const { Spares::new() };
+}
+
+impl HalfConnection {
+    /// Whether an ordinary acknowledgement may settle a doubt, which only the general path looks for.
+    #[inline(always)]
+    pub fn has_telling_acks(&self) -> bool {
+        self.stream.loss.boxed().is_some_and(|boxed| {
+            boxed.awaited_frame.is_some() || self.may_answer_syn_ack_again() || self.awaits_whole_sack()
+        })
+    }
 }
 
 impl Default for LossState {
@@ -269,6 +295,7 @@ impl LossState {
         if let (Some(small), Unmatched::Few(runs)) = (small(&boxed.counters), &mut boxed.unmatched)
             && boxed.capture_loss == CaptureLoss::default()
             && (boxed.recut, boxed.cut_sacks, boxed.has_merged_parts) == Default::default()
+            && (boxed.syn_ack_answers, boxed.awaited_frame) == (None, None)
         {
             let smaller = LossState::of(small, std::mem::take(runs));
             self.replace(smaller);

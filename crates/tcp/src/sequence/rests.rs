@@ -81,6 +81,11 @@ pub(super) fn fills_ipv6_frame(segment: &Segment, len: u32) -> bool {
     segment.ip_id == 0 && len + options_bytes(segment) == IPV6_MSS
 }
 
+/// How many bytes Ethernet has room for behind this segment's headers. One without an IP ID is taken for IPv6.
+pub(super) fn ethernet_room(segment: &Segment) -> u32 {
+    ETHERNET_MSS[usize::from(segment.ip_id == 0)] - options_bytes(segment)
+}
+
 pub(super) fn options_bytes(segment: &Segment) -> u32 {
     if segment.marks.any(Marks::TIMESTAMPS) { TIMESTAMP_OPTION_BYTES } else { 0 }
 }

@@ -226,9 +226,43 @@ fn a_needless_repeat_behind_a_merged_frame_keeps_its_counts_although_one_ack_ans
 }
 
 #[test]
-#[should_panic(expected = "wrong counts")]
 fn merged_parts_leave_the_counts_right_or_null_if_only_a_plain_ack_shows_their_bounds() {
     let message =
         Message { mss: 1_440, whole: 1_428, part: 1_348, len: 4_284, together: 3, has_timestamps: true };
     assert_right_or_null_if_merged(&message, &[acked(159.0, 1_348), acked(160.0, message.len)]);
+}
+
+#[test]
+fn merged_parts_leave_the_counts_right_or_null_if_only_a_sack_shows_their_bounds() {
+    for message in Message::all().iter().filter(|own| own.len > 2 * own.whole && own.mss != 1_412) {
+        let edge = acked(159.0, 0).sacking(7_000 + message.part, 7_000 + 2 * message.part, Marks::SACK);
+        assert_right_or_null_if_merged(message, &[edge, acked(160.0, message.len)]);
+    }
+}
+
+#[test]
+fn a_merged_frame_that_is_resent_in_its_old_size_keeps_its_counts() {
+    // Ethernet's size, and sizes that only the rounded MSS, a lone segment or the flight's length shows.
+    for (mss, lone, tail) in [(1_460, 100, 500), (1_380, 100, 500), (1_452, 1_452, 500), (1_452, 100, 0)] {
+        let mut opening = opening();
+        opening[..2].iter_mut().for_each(|syn| syn.segment.mss = mss as u16);
+        let (len, end) = (2 * mss + tail, lone + 2 * mss + tail);
+        let story = [
+            sent(90.0, 0, lone),
+            sent(100.0, lone, len).at(LOST),
+            acked(120.0, lone),
+            sent(400.0, lone, len),
+            acked(430.0, lone + mss),
+            acked(430.1, end),
+        ];
+        let is_ipv4_without_timestamps = |own: &(_, Stack, _)| own.1.has_ids && !own.1.has_timestamps;
+        for (layout, stack, shown) in laid_out(&[&opening, &story]).filter(is_ipv4_without_timestamps) {
+            let count = len.div_ceil(mss);
+            assert_eq!(
+                outcome(&record(&shown).s2c),
+                [count, 0, count].map(Some),
+                "{mss} {layout:?} {stack:?}"
+            );
+        }
+    }
 }

@@ -3,16 +3,144 @@
 //! Such a frame can have the bounds and the timestamp of its original, and hides how many packets were too big. So the
 //! direction's loss counts are null once the frame or an acknowledgement shows that the segments have shrunk.
 
-use crosstap_packet::Segment;
+use crosstap_packet::{Flags, Marks, Segment, TapId};
 
-use super::observe::size_that_fills;
-use crate::connection::{HalfConnection, Payloads};
+use super::observe::{LEAST_PART_BYTES, size_that_fills};
+use crate::connection::{HalfConnection, PairMut, Payloads, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::rests::{fills_ipv6_frame, options_bytes};
+use crate::sequence::Mss;
+use crate::sequence::rests::{ethernet_room, fills_ipv6_frame, options_bytes};
+use crate::sequence::segment_size::LEAST_USUAL_BYTES;
+use crate::stored::{Stored, stored_struct};
+
+/// A frame of old bytes that may hold several segments. An acknowledgement or a SACK's edge inside it shows where one of them ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResentFrame {
+    start: SeqNumber,
+    end: SeqNumber,
+    /// Its segments have not shrunk if their length lies within these.
+    least: u16,
+    most: u16,
+}
+
+stored_struct!(ResentFrame { start, end - start, least, most });
+
+impl ResentFrame {
+    /// Both, if the `new` one continues its full segments. Else the one that is more suspect.
+    fn with(self, new: ResentFrame) -> ResentFrame {
+        match self.suspicion() {
+            [_, false] if new.start == self.end => ResentFrame { end: new.end, ..self },
+            own if new.suspicion() > own => new,
+            _ => self,
+        }
+    }
+
+    /// Whether it is surely merged, and whether it is no run of full segments.
+    fn suspicion(self) -> [bool; 2] {
+        let (len, most) = (self.end - self.start, self.most.into());
+        [len > most, !len.is_multiple_of(most)]
+    }
+
+    fn is_shrunk_by(self, edge: SeqNumber) -> bool {
+        let (bytes, [least, most]) = (edge - self.start, [self.least, self.most].map(u32::from));
+        let mut counts = bytes.div_ceil(most.max(1))..=bytes / least.max(1);
+        (LEAST_PART_BYTES..self.end - self.start).contains(&bytes)
+            && !counts.any(|count| bytes.is_multiple_of(count))
+    }
+}
+
+impl PairMut<'_> {
+    /// Takes in a sighting before it is counted. The receiver keeps one resent frame at a time, until it has acknowledged it.
+    #[inline]
+    pub fn follow_resent_frames(&mut self, tap: TapId, segment: &Segment, payloads: Payloads) {
+        if let Some(frame) = self.sender.awaited_frame().filter(|_| segment.flags.any(Flags::ACK)) {
+            let block = segment.marks.any(Marks::SACK).then(|| [segment.sack_start(), segment.sack_end()]);
+            if block.into_iter().flatten().chain([segment.ack()]).any(|edge| frame.is_shrunk_by(edge)) {
+                self.peer.stream.loss.edit(|boxed| boxed.has_merged_parts = true);
+            }
+            if !frame.end.is_after(segment.ack()) {
+                self.sender.stream.loss.edit(|boxed| boxed.awaited_frame = None);
+            }
+        }
+        // SACK blocks shorten a segment too.
+        if segment.len < LEAST_USUAL_BYTES
+            || !self.sender.stream.next.is_after(segment.seq())
+            || segment.marks.any(Marks::SACK)
+        {
+            return;
+        }
+        let known = self.peer.awaited_frame();
+        if known.is_some_and(|known| known.start == segment.seq() && known.is_shrunk_by(segment.end()))
+            && !segment.flags.any(Flags::PSH)
+        {
+            self.sender.stream.loss.edit(|boxed| boxed.has_merged_parts = true);
+        }
+        if let Some(new) = self.sender.resent_frame(tap, segment, self.peer, payloads) {
+            self.peer
+                .stream
+                .loss
+                .edit(|boxed| boxed.awaited_frame = Some(known.map_or(new, |own| own.with(new))));
+        }
+    }
+}
 
 impl HalfConnection {
     pub fn has_merged_parts(&self) -> bool {
         self.stream.loss.boxed().is_some_and(|boxed| boxed.has_merged_parts)
+    }
+
+    #[inline]
+    fn awaited_frame(&self) -> Option<ResentFrame> {
+        self.stream.loss.boxed()?.awaited_frame
+    }
+
+    /// `None` unless the frame of old bytes may be merged, and the `peer` has yet to acknowledge it.
+    fn resent_frame(
+        &self,
+        tap: TapId,
+        frame: &Segment,
+        peer: &HalfConnection,
+        payloads: Payloads,
+    ) -> Option<ResentFrame> {
+        let (start, end, room, mss) =
+            (frame.seq(), frame.end(), ethernet_room(frame), self.mss_towards(peer));
+        // A message that was one packet may have been resent in two.
+        let may_be_merged = frame.len > room
+            || payloads.has_longer_frames()
+            || (frame.len < room && frame.flags.any(Flags::PSH));
+        let may_be_jumbo = mss == Mss(0)
+            && ((self.seen | peer.seen).intersects(SeenFlags::ANY_SYN) || payloads.has_jumbo_frames());
+        if !may_be_merged
+            || may_be_jumbo
+            || !peer.highest_ack().is_some_and(|ack| end.is_after(ack))
+            || self.continues_at(tap, frame)
+            || self.is_in_recut(start)
+            || self.vantages.as_ref().is_some_and(|all| all.has_duplicates())
+        {
+            return None;
+        }
+        let sizes = self.full_sizes(peer, options_bytes(frame));
+        let own = frame.len / frame.len.div_ceil(*sizes.end());
+        let fills = |size: u32| self.old_ends(start).any(|end| (end - start).is_multiple_of(size));
+        let recut = self.stream.loss.boxed().and_then(|boxed| boxed.recut);
+        // The MSS is rounded, so only a segment or a span gives the exact size. Most are as long as Ethernet allows.
+        let known = recut.map(|recut| recut.part.into()).or_else(|| {
+            let usual = (mss == Mss(0) || mss == Mss::ETHERNET).then_some(room);
+            let seen = Some(payloads.longest_unmerged()).filter(|&size| frame.len > room && size <= room);
+            let sizes_shown =
+                [usual.filter(|&size| fills(size)), Some(own).filter(|&size| fills(size)), seen];
+            sizes_shown.into_iter().flatten().find(|size| sizes.contains(size)).or(usual)
+        });
+        let [least, most] = known
+            .map_or([*sizes.start(), sizes.end() + options_bytes(frame)], |size| [size; 2])
+            .map(|own| own as u16);
+        Some(ResentFrame { start, end, least, most })
+    }
+
+    /// Where the segments that were first sent from `seq` on are known to have ended.
+    fn old_ends(&self, seq: SeqNumber) -> impl Iterator<Item = SeqNumber> {
+        let ends = [self.stream.hole_from(seq), self.sample.timed_end(), Some(self.stream.next)];
+        ends.into_iter().flatten().filter(move |end| end.is_after(seq))
     }
 
     /// Takes in a merged frame of old bytes. It may end a little short of the original, which has as many segments.
@@ -29,12 +157,11 @@ impl HalfConnection {
         let is_shrunk = |end: SeqNumber| {
             size_that_fills(end - seq, part, &sizes).is_some_and(|whole| whole * count == end - seq)
         };
-        let ends = [self.stream.hole_from(seq), self.sample.timed_end(), Some(self.stream.next)];
         if self.is_in_recut(seq)
             || (frame.len.is_multiple_of(count)
                 && part != payloads.longest_unmerged()
                 && !fills_ipv6_frame(frame, part)
-                && ends.into_iter().flatten().filter(|end| end.is_after(seq)).any(is_shrunk))
+                && self.old_ends(seq).any(is_shrunk))
         {
             self.stream.loss.edit(|boxed| boxed.has_merged_parts = true);
         }

@@ -9,6 +9,7 @@ mod observe;
 
 use crosstap_packet::Segment;
 
+pub use self::merged::ResentFrame;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 use crate::stored::{Stored, stored_struct};
 

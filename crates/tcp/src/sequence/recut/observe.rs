@@ -11,7 +11,7 @@ use crate::sequence::rests::{fills_ipv6_frame, options_bytes};
 use crate::sequence::{MAX_UNMERGED_BYTES, Mss};
 
 /// What an MTU of 576 leaves, less options.
-const LEAST_PART_BYTES: u32 = 500;
+pub(super) const LEAST_PART_BYTES: u32 = 500;
 /// So many counts of segments are tried for a range.
 const MOST_TRIES: usize = 8;
 

@@ -4,6 +4,8 @@ mod observe;
 
 /// A longer frame may have been merged from several segments, each with its own IP ID.
 pub const MAX_UNMERGED_BYTES: u32 = 1_460;
+/// What the least MTU of IPv6 leaves. Few senders' full segments are shorter.
+pub const LEAST_USUAL_BYTES: u32 = 1_208;
 
 /// The size that the segments of one frame are counted in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,14 +2,12 @@
 
 use crosstap_packet::Segment;
 
-use super::{MAX_UNMERGED_BYTES, SegmentSize};
+use super::{LEAST_USUAL_BYTES, MAX_UNMERGED_BYTES, SegmentSize};
 use crate::connection::{FullState, Payloads, SeenFlags};
 use crate::sequence::Mss;
 
 /// The default MSS (RFC 9293, section 3.7.1), less timestamps.
 const LEAST_BYTES: u32 = 524;
-/// What the least MTU of IPv6 leaves. Few senders' full segments are shorter.
-const LEAST_USUAL_BYTES: u32 = 1_208;
 
 impl SegmentSize {
     /// Without a handshake, the direction's other frames tell, or else the frame's own length.

@@ -24,13 +24,11 @@ impl HalfConnection {
         self.cut_sacks().doubts
     }
 
-    /// Whether any SACK at another tap may clear its doubts, which only the general path looks for.
+    /// Whether any SACK at another tap may clear its doubts.
     #[inline(always)]
     pub fn awaits_whole_sack(&self) -> bool {
-        self.stream.loss.boxed().is_some_and(|boxed| {
-            let cut = &boxed.cut_sacks;
-            cut.doubts > 0 && cut.blockless.is_some() && cut.whole_at.is_none() && self.vantages.is_some()
-        })
+        let cut = self.cut_sacks();
+        cut.doubts > 0 && cut.blockless.is_some() && cut.whole_at.is_none() && self.vantages.is_some()
     }
 
     fn unreported_repeats(&self) -> impl Iterator<Item = ResentRun> {
