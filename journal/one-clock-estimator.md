@@ -38,6 +38,36 @@ Three taps lay some microseconds apart, on veths between Linux routers. One link
 
 Hence a tap's links are not named while its clock is out of order.
 
+Later a relay delayed each of the two links, and 45 connections began each second for 75 s. The link from b to a dropped 4%. All taps were live pipes.
+
+| Relay's delay | Clocks | Connections | Correction | Dropped | Records' loss on that link, on none, on a sound one |
+|---|---|--:|---|--:|--:|
+| 30 µs, least 38 µs measured | b +5 ms | 3,200 | b by 5.045 ms | 1,962 | 1,691, 271, 0 |
+| 1 ms | c −5 ms | 3,198 | c by 5.018 ms | 2,017 | 2,018, 0, 0 |
+| 30 µs | a +3 ms, c −2 ms | 3,196 | a by 2.995 ms, c by 2.204 ms | 2,013 | 1,762, 252, 0 |
+| 1 ms | c −5 ms | 3,198 | c by 4.942 ms | 1,972 | 1,811, 161, 0 |
+| 30 µs | b slews by 100 ms in 1.2 s | 3,267 | b by 99.849 ms | 1,993 | 1,250, 743, 0 |
+
+The drops were read a moment before the dropping ended. Load raised the mean delays to 0.36 and 1.5 ms. No sound link had loss in `report links` either, and `report taps` named only the wrong clocks.
+The first two runs were at d26a39b6, and the second showed a fault. A third of its records had null round trips long after the correction: the correction itself passed for a move of the clock, and then so did the noise of a loaded machine.
+Moves are now sought without the large corrections, and the fourth run had no such nulls.
+
+## Slews with split directions
+Answers bound a clock only to within the hosts' delays. Files were followed by keeping each correction until a stretch contradicted it. On 240 real connections in 25 s, that left these errors in the sides.
+A steady offset leaves 2.0 ms there.
+
+| Slew | Worst error before | Cause | Now |
+|---|--:|---|--:|
+| 50 ms in 0.6 s | 9.2 ms, before it began | The first stretch kept the offset that fitted the whole file | 2.6 ms |
+| 200 ms in 12 s | 8.8 ms, after its end | The last correction came from a stretch inside the slew | 3.7 ms |
+| 200 ms in the first 2.4 s | 89 ms | Stretches with too few connections one way had no bound | 2.2 ms |
+| 100 ms in 20 s | over 17 ms | No single change was sudden, so none was followed | All null |
+
+Now stretches form runs that one offset fits, and each run is solved from its inner stretches. A clock that stands still has one run, since its bounds cannot contradict each other.
+A live cluster with a slew of 200 ms had null sides for 35 s. After that they were off by 3.1 ms, where half the difference between the delays was 3 ms.
+
+A step or slew also spoils the order that round trips give, so a link could skip the moving tap and take its loss. No such link is named now, unless the TTLs rule that out.
+
 ## Wrong guesses
 The testers that found the last five are models.
 
@@ -56,3 +86,4 @@ The testers that found the last five are models.
 A clock that errs by over `idle-timeout` shows a connection twice. Keeping every closed connection as a dormant one would take some 180 M entries at full load, in every chain of deltas.
 Live agents refuse such stamps, and `analyze` and `replay` correct them. So only shards that separate agents feed from files remember closed connections.
 At first a failover lost them. Now each takes 10 bytes in the deltas, where it is repeated once in an `idle-timeout`. That is at most a 64th of the tables' memory.
+A clock that comes back within a second or two is neither corrected nor a trend. In files, 16 early copies in a row now show it. A cluster's samples are too coarse for that.

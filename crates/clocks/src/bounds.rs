@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_timing::SignedMicros;
+use crosstap_timing::{ClockMove, SignedMicros};
 
 use crate::evidence::{Precedence, Proof};
 
 /// Fewer connections bound no clock.
-const MANY_CONNECTIONS: usize = 10;
+pub(crate) const MANY_CONNECTIONS: usize = 10;
 /// No packet takes longer from one tap to the next.
 const LONGEST_LINK: SignedMicros = SignedMicros::from_millis(100);
 /// Stands for no bound. Two of these can be added.
@@ -71,6 +71,20 @@ impl Bounds {
     pub fn add(&mut self, from: usize, to: usize, most: SignedMicros) {
         let known = &mut self.most[from][to];
         *known = most.as_micros().clamp(-UNBOUND / 4, UNBOUND).min(*known);
+    }
+
+    /// Those that hold if both do, as they do for clocks that stand still.
+    pub(crate) fn with(mut self, other: &Bounds) -> Bounds {
+        let both = self.most.iter_mut().flatten().zip(other.most.iter().flatten());
+        both.for_each(|(own, &other)| *own = other.min(*own));
+        self
+    }
+
+    /// The pairs of taps of which the first's clock is ahead by more than is harmless, for all these `corrections`.
+    pub(crate) fn broken_by(&self, corrections: &[SignedMicros]) -> Vec<(usize, usize)> {
+        let left = self.clone().less(&Vec::from_iter(corrections.iter().map(|own| own.as_micros()))).most;
+        let pairs = (0..left.len()).flat_map(|from| (0..left.len()).map(move |to| (from, to)));
+        pairs.filter(|&(from, to)| left[from][to] <= -ClockMove::HARMLESS.signed().as_micros()).collect()
     }
 
     /// The bounds that are left once these offsets have been taken off the clocks.

@@ -13,7 +13,7 @@ use crate::moves::{Delay, Delays};
 use crate::sieve::{HashRole, HashSighting};
 
 /// Why one sighting must have come before another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Proof {
     /// Both taps saw a segment and its acknowledgement. The one that waited longer is nearer to the sender.
     RoundTrip,

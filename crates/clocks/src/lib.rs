@@ -11,7 +11,7 @@
 //! | `far` | Does so by few, for files whose clocks are further apart than live ones may be. |
 //! | `solver` | Decides which clocks to move, and how far. |
 //! | `moves` | Finds when two clocks moved against each other, which spoils round trips. |
-//! | `course` | Follows such clocks through their files. |
+//! | `course`, `excursions` | Follow such clocks through their files. |
 //! | `sampler`, `steering`, `correction` | Follow a cluster's running clocks, and change their stamps without a step. |
 //!
 //! journal/one-clock-estimator.md has the reasons.
@@ -20,6 +20,7 @@ mod bounds;
 mod correction;
 mod course;
 mod evidence;
+mod excursions;
 pub mod far;
 pub mod flows;
 mod matching;

@@ -54,6 +54,14 @@ impl Bounds {
         }
     }
 
+    /// The same, but corrections that break no bound stay.
+    pub(crate) fn keep_or_solve(&self, clocks: &[Clock]) -> Vec<SignedMicros> {
+        match self.are_kept_by(clocks) {
+            true => clocks.iter().map(|clock| clock.correction).collect(),
+            false => self.solve(clocks),
+        }
+    }
+
     pub(crate) fn are_kept_by(&self, clocks: &[Clock]) -> bool {
         let current = Vec::from_iter(clocks.iter().map(|clock| clock.correction.as_micros()));
         self.clone().less(&current).most.iter().flatten().all(|&most| most >= -ROUNDING)
@@ -90,7 +98,10 @@ impl Bounds {
             moves[tap] = left.room(tap, &moves).allows(0).then_some(0);
         }
         let mut moved = Vec::<usize>::new();
-        for tap in Vec::from_iter(order.iter().copied().filter(|&tap| moves[tap].is_none())) {
+        // The middle of the narrowest bounds is least in doubt, so the clocks that agree with it follow that.
+        let mut wrong = Vec::from_iter(order.iter().copied().filter(|&tap| moves[tap].is_none()));
+        wrong.sort_by_cached_key(|&tap| left.room(tap, &moves).width());
+        for tap in wrong {
             // Clocks that agree with each other move together, as those of one site or one host.
             let room = left.room(tap, &moves);
             let agreeing =
@@ -153,6 +164,10 @@ struct Room {
 impl Room {
     fn allows(self, by: i64) -> bool {
         self.low.is_none_or(|low| low - ROUNDING <= by) && self.high.is_none_or(|high| by <= high + ROUNDING)
+    }
+
+    fn width(self) -> u64 {
+        self.low.zip(self.high).map_or(u64::MAX, |(low, high)| high.abs_diff(low))
     }
 
     fn has_inside(self, by: i64) -> bool {

@@ -26,8 +26,9 @@ const MOST_SERIES: usize = 32;
 pub struct Steering {
     /// On the uncorrected clocks.
     ways: BTreeMap<(TapId, TapId, Proof), Way>,
-    /// On the corrected clocks.
+    /// On the clocks without their large corrections, which tell of themselves and would pass for moves.
     delays: Delays,
+    large: Vec<LargeChanges>,
     /// Each series' connection, and when that last showed anything.
     connections: HashMap<u32, u32>,
     last_seen: HashMap<u32, CaptureTime>,
@@ -65,6 +66,30 @@ impl Review {
     }
 }
 
+/// The share of a tap's correction that has come by large changes.
+#[derive(Clone, Copy, Default)]
+struct LargeChanges {
+    earlier: SignedMicros,
+    latest: Correction,
+}
+
+impl LargeChanges {
+    fn follow(&mut self, correction: Correction) {
+        if correction != self.latest {
+            *self = LargeChanges { earlier: self.with(correction.before), latest: correction };
+        }
+    }
+
+    /// When the whole correction has reached `taken`.
+    fn with(self, taken: SignedMicros) -> SignedMicros {
+        if self.latest.is_large() { self.earlier + taken - self.latest.before } else { self.earlier }
+    }
+
+    fn at(self, time: CaptureTime) -> SignedMicros {
+        self.with(self.latest.taken_at(time))
+    }
+}
+
 impl Steering {
     /// The time of the latest evidence.
     pub fn newest(&self) -> CaptureTime {
@@ -81,7 +106,14 @@ impl Steering {
             let way = self.ways.entry((own.from, own.to, own.proof)).or_default();
             way.add(Precedence { delay: own.delay + to - from, ..own });
         }
-        for level in levels.into_iter().filter(|own| usize::from(own.from.max(own.to)) < corrections.len()) {
+        self.large.resize_with(corrections.len(), LargeChanges::default);
+        self.large.iter_mut().zip(corrections).for_each(|(large, &correction)| large.follow(correction));
+        for mut level in
+            levels.into_iter().filter(|own| usize::from(own.from.max(own.to)) < corrections.len())
+        {
+            let ([from, to], own) =
+                ([level.from, level.to].map(|tap| self.large[usize::from(tap)]), &mut level.delay);
+            own.delay += to.at(own.time.saturating_add_signed(own.delay)) - from.at(own.time);
             self.add_level(level);
         }
     }

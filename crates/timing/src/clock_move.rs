@@ -26,6 +26,13 @@ impl ClockMove {
         self.grace == Micros::MAX
     }
 
+    /// Whether it is a step or a slew. That spoils even the order of taps that round trips between them give.
+    pub fn is_quick(&self) -> bool {
+        /// A drift takes longer: this is twice the rate that NTP allows for.
+        const QUICK: Micros = Micros::from_secs(1);
+        self.grace < QUICK
+    }
+
     /// How far the clock moved in this time, up to what is harmless. `None` if it lies outside the move.
     pub fn within(&self, time: &Range<CaptureTime>) -> Option<Micros> {
         let shared = self.span.end.min(time.end).checked_since(self.span.start.max(time.start))?;

@@ -945,6 +945,55 @@ fn a_fast_slew_under_short_connections_with_split_directions_leaves_round_trips_
     }
 }
 
+/// Ten downloads a second with split directions, whose answers take up to 14 ms longer than the least. The second tap's clock slews.
+fn split_downloads_in_a_slew(by_us: i64, during_us: std::ops::Range<i64>) -> Vec<Record> {
+    let one = |at: u16| {
+        let mut frames = download(20_000 + at, i64::from(at) * 100_000, 3, 200_000);
+        // Each host answers after a time of its own.
+        let (waits_us, mut late_us) = ([37, 61].map(|step| i64::from(at) * step % 15 * 1000), 0);
+        for frame in &mut frames {
+            late_us += waits_us[usize::from(frame.is_clients)];
+            frame.time_us += late_us;
+        }
+        frames
+    };
+    let (a, mut b) = split(&Vec::from_iter((0..450).flat_map(one)));
+    let (start_us, length_us) = (START_US + during_us.start, during_us.end - during_us.start);
+    b.iter_mut().for_each(|frame| {
+        frame.time_us += (frame.time_us - start_us).clamp(0, length_us) * by_us / length_us
+    });
+    let mut records = run_sorted(&[&a], &[&b]).records;
+    records.sort_by_key(|record| record.client.port());
+    records
+}
+
+#[test]
+fn a_slew_with_split_directions_leaves_the_sides_null_or_as_right_as_a_steady_offset_does() {
+    let true_run = split_downloads_in_a_slew(0, 0..1);
+    let steady = split_downloads_in_a_slew(200_000, -2..-1);
+    let steady_us = steady[0].server_rtt_us.unwrap().abs_diff(true_run[0].server_rtt_us.unwrap());
+    assert!(true_run.iter().all(|record| record.server_rtt_us.is_some()));
+    let slews = [
+        (200, 0, 2400),
+        (200, 10_000, 12_400),
+        (-200, 10_300, 12_700),
+        (200, 4000, 16_000),
+        (50, 20_000, 20_600),
+    ];
+    for (by_ms, start_ms, end_ms) in slews {
+        let records = split_downloads_in_a_slew(by_ms * 1000, start_ms * 1000..end_ms * 1000);
+        let errors_us = Vec::from_iter(
+            records
+                .iter()
+                .zip(&true_run)
+                .filter_map(|(own, right)| Some(own.server_rtt_us?.abs_diff(right.server_rtt_us?))),
+        );
+        let worst_us = errors_us.iter().max().unwrap();
+        assert!(*worst_us <= steady_us + 2000, "{by_ms} ms from {start_ms}: a side is off by {worst_us} us");
+        assert!(errors_us.len() >= 200, "{by_ms} ms from {start_ms}: only {} have sides", errors_us.len());
+    }
+}
+
 /// 400 downloads, each of which loses a segment between b and a. The taps are 300 µs apart, on one switch.
 fn downloads_with_one_loss(error_us: impl Fn(usize, i64) -> i64) -> Folder {
     let files = ["a", "b", "c"].into_iter().zip(0..).map(|(name, place)| {
@@ -996,6 +1045,32 @@ fn a_clock_that_steps_leaves_its_links_loss_right_or_null() {
     assert_eq!(losses["cb"], Some(0));
     assert_eq!(links_of_one_loss(|tap, _| if tap == 0 { 200_000 } else { 0 }), [Some((1, 0)); 400]);
     assert!(links_of_one_loss(stepping).iter().flatten().all(|&link| link == (1, 0)));
+}
+
+#[test]
+fn a_clock_that_slews_or_steps_briefly_puts_no_loss_on_a_wrong_link() {
+    fn slew(time_us: i64, start_ms: i64, by_us: i64) -> i64 {
+        ((time_us - start_ms * 1000) / 12).clamp(0, by_us.abs()) * by_us.signum()
+    }
+    let errors_us: [fn(i64) -> i64; 5] = [
+        |time_us| slew(time_us, 12_000, 100_000),
+        |time_us| slew(time_us, 12_000, -100_000),
+        |time_us| slew(time_us, 39_000, -20_000),
+        |time_us| slew(time_us, 10_000, 20_000) - slew(time_us, 11_000, 20_000),
+        |time_us| slew(time_us, 11_000, 20_000) - slew(time_us, 10_000, 20_000),
+    ];
+    for ((at, error_us), wrong_tap) in
+        errors_us.into_iter().enumerate().flat_map(|own| (0..3).map(move |tap| (own, tap)))
+    {
+        let error_us = |tap, time_us| if tap == wrong_tap { error_us(time_us) } else { 0 };
+        let (links, losses) = (links_of_one_loss(error_us), reported_losses(error_us));
+        let wrong =
+            Vec::from_iter(links.iter().enumerate().filter(|own| own.1.is_some_and(|link| link != (1, 0))));
+        assert!(wrong.is_empty(), "{at} at tap {wrong_tap}: {wrong:?}");
+        assert!(links.iter().flatten().count() >= 250, "{at} at tap {wrong_tap}: {links:?}");
+        let is_blamed = |(link, lost): (&String, &Option<i64>)| link != "ba" && *lost > Some(0);
+        assert!(!losses.iter().any(is_blamed), "{at} at tap {wrong_tap}: {losses:?}");
+    }
 }
 
 #[test]

@@ -3,21 +3,39 @@
 use crosstap_clocks::{Bounds, Clock};
 use crosstap_timing::SignedMicros;
 
-/// Each pair shares traffic with these least delays, there and back, on true clocks.
-fn solve(errors_ms: &[i64], pairs: &[(usize, usize, [i64; 2])]) -> Vec<i64> {
+/// Two taps that share traffic, and its least delays, there and back, on true clocks.
+type Pair = (usize, usize, [i64; 2]);
+
+/// Each way's taps, and its delay by their clocks.
+fn stamped(errors_ms: &[i64], pairs: &[Pair]) -> Vec<(usize, usize, i64)> {
+    let ways = pairs.iter().flat_map(|&(a, b, [forth_ms, back_ms])| [(a, b, forth_ms), (b, a, back_ms)]);
+    ways.map(|(from, to, ms)| (from, to, ms + errors_ms[to] - errors_ms[from])).collect()
+}
+
+fn solve(errors_ms: &[i64], pairs: &[Pair]) -> Vec<i64> {
     let mut bounds = Bounds::none(errors_ms.len());
-    for &(a, b, [forth_ms, back_ms]) in pairs {
-        bounds.add(a, b, SignedMicros::from_millis(forth_ms + errors_ms[b] - errors_ms[a]));
-        bounds.add(b, a, SignedMicros::from_millis(back_ms + errors_ms[a] - errors_ms[b]));
+    for (from, to, ms) in stamped(errors_ms, pairs) {
+        bounds.add(from, to, SignedMicros::from_millis(ms));
     }
     bounds.solve(&vec![Clock::default(); errors_ms.len()]).iter().map(|own| own.as_millis()).collect()
 }
 
 #[test]
 fn two_clocks_that_agree_with_each_other_get_one_correction() {
-    let pairs = [(0, 1, [1, 1]), (1, 2, [1, 1]), (0, 3, [8, 8]), (0, 4, [3, 9])];
-    let corrections_ms = solve(&[0, 0, 0, 100, 100], &pairs);
-    assert!([100, 97].iter().any(|&ms| corrections_ms == [0, 0, 0, ms, ms]), "{corrections_ms:?}");
+    for [third, fourth] in [[[6, 6], [11, 5]], [[11, 5], [6, 6]], [[5, 11], [6, 6]]] {
+        let pairs = [(0, 1, [1, 1]), (1, 2, [1, 1]), (0, 3, third), (0, 4, fourth)];
+        assert_eq!(solve(&[0, 0, 0, 100, 100], &pairs), [0, 0, 0, 100, 100], "{third:?} {fourth:?}");
+    }
+}
+
+/// Both have the same stamps, so no solver is right in both. The narrower bounds count.
+#[test]
+fn clocks_that_are_100_ms_off_behind_uneven_delays_look_like_ones_that_are_97_ms_off() {
+    let pairs = |third, fourth| [(0, 1, [1, 1]), (1, 2, [1, 1]), (0, 3, third), (0, 4, fourth)];
+    let worlds = [([0, 0, 0, 100, 100], pairs([8, 8], [3, 9])), ([0, 0, 0, 97, 97], pairs([11, 5], [6, 6]))];
+    let [first, second] = worlds.map(|(errors_ms, pairs)| stamped(&errors_ms, &pairs));
+    assert_eq!(first, second);
+    assert_eq!(solve(&worlds[0].0, &worlds[0].1), [0, 0, 0, 97, 97]);
 }
 
 #[test]

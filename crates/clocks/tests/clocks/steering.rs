@@ -51,6 +51,13 @@ fn the_one_wrong_clock_of_three_is_corrected_and_named() {
 }
 
 #[test]
+fn the_correction_of_a_clock_that_stands_still_is_not_taken_for_its_move() {
+    let outcome = run(60, short(SERIES), only(2, |_| -200_000));
+    assert_eq!(outcome.targets_us(), [0, 0, -200_000]);
+    assert_eq!(moved(&outcome, 0..60), Micros::ZERO);
+}
+
+#[test]
 fn a_tap_whose_stamps_scatter_moves_no_sound_clock() {
     let scatter_us = |time_us: i64| time_us.wrapping_mul(0x9e37_79b9_7f4a_7c15_u64 as i64) >> 54;
     assert_eq!(run(120, short(SERIES), only(1, scatter_us)).orders, <[_; 3]>::default());

@@ -61,8 +61,13 @@ impl BookedLinks {
         if booking.passages.iter().flatten().any(Passage::is_news) {
             let time =
                 record.first_seen.max(record.last_seen.saturating_sub(BOOKING_PERIOD))..record.last_seen;
-            let is_in_order = |own: &Passage| !marks.clock_moves.disorder((own.up, own.down), &time, now);
-            if booking.passages.iter().flatten().all(is_in_order) {
+            let is_in_order = |at: usize, own: &Passage| {
+                let (sender, link) = ([client, client.other()][at], (own.up, own.down));
+                let is_skipped = |tap| own.lost != 0 && connection.may_stand_between(sender, tap, link);
+                !(marks.clock_moves.disorder(link, &time, now)
+                    || marks.clock_moves.displaced(record, now).any(is_skipped))
+            };
+            if (0..2).all(|at| booking.passages[at].iter().all(|own| is_in_order(at, own))) {
                 out.book_links(&booking);
             } else {
                 let passages = [0, 1].map(|at| {
@@ -71,7 +76,7 @@ impl BookedLinks {
                     let has_third_tap = booking.passages[at].len() > 1;
                     let told = |own: &Passage| {
                         let told =
-                            if own.is_of_stall() || is_in_order(own) { *own } else { doubted(own, new) };
+                            if own.is_of_stall() || is_in_order(at, own) { *own } else { doubted(own, new) };
                         Passage { is_unsure: has_third_tap, ..told }
                     };
                     booking.passages[at].iter().map(told).collect()

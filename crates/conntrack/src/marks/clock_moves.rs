@@ -71,20 +71,32 @@ impl ClockMoves {
     #[inline]
     pub fn disorder(&self, (up, down): (TapId, TapId), time: &Range<CaptureTime>, now: CaptureTime) -> bool {
         self.0.iter().any(|Known { tap, from, clock_move }| {
-            clock_move.is_disorder()
+            (clock_move.is_disorder() || clock_move.is_quick())
                 && *from < now
                 && [up, down].contains(tap)
                 && clock_move.within(time).is_some()
         })
     }
 
+    /// The taps whose clocks stepped or slewed under a record. Each may have been put in another's place, so that a link skips it.
+    #[inline]
+    pub fn displaced(&self, record: &Record, now: CaptureTime) -> impl Iterator<Item = TapId> {
+        let life = record.first_seen..record.last_seen;
+        let is_under = move |own: &&Known| {
+            own.from < now && own.clock_move.is_quick() && own.clock_move.within(&life).is_some()
+        };
+        self.0.iter().filter(is_under).map(|own| own.tap)
+    }
+
     /// Makes null what the moves have spoiled. A side holds the clocks' whole offset, so it goes with any move.
     #[inline]
     pub fn clear_spoiled(&self, record: &mut Record, now: CaptureTime) {
         let Some(moved) = self.under(record, now) else { return };
+        let (life, displaced) =
+            (record.first_seen..record.last_seen, Vec::from_iter(self.displaced(record, now)));
         for own in [&mut record.c2s, &mut record.s2c] {
-            own.lost_between
-                .take_if(|link| self.disorder(*link, &(record.first_seen..record.last_seen), now));
+            let may_skip_tap = displaced.iter().any(|tap| own.taps.contains(tap));
+            own.lost_between.take_if(|link| may_skip_tap || self.disorder(*link, &life, now));
         }
         (record.client_rtt_us, record.server_rtt_us) = (None, None);
         (record.rtt_taps, record.rtt_mixes_clocks) = (None, None);

@@ -39,6 +39,16 @@ pub struct BookedDirection<'a> {
 }
 
 impl Connection {
+    /// Whether the direction passes `tap`, and its TTL there does not put it before or behind a link.
+    pub fn may_stand_between(&self, sender: Side, tap: TapId, (up, down): (TapId, TapId)) -> bool {
+        let Some(all) = self.full().ok().and_then(|full| full.pair(sender).0.vantages.as_deref()) else {
+            return false;
+        };
+        let ttls = |tap| all.list.iter().filter(move |own| own.tap == tap).map(|own| own.ttl);
+        let is_outside = |ttl| ttl != 0 && (ttls(up).all(|own| own < ttl) || ttls(down).all(|own| own > ttl));
+        !ttls(tap).all(is_outside)
+    }
+
     /// What has happened on a direction's links since they were last booked, in the order that it crosses them.
     /// Over all bookings, the losses add up to the record's `lost_between_taps`, less what is on no known link.
     #[inline]
