@@ -2,7 +2,7 @@
 //!
 //! No rate is measured. So no correction goes beyond its evidence: see journal/bugs/clocks-that-drift.md.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use crosstap_packet::TapId;
@@ -90,7 +90,7 @@ impl Course {
 
     fn follow(stretches: &[Stretch], runs: &[Run], clocks: &[Clock]) -> Vec<Course> {
         let (mut clocks, mut courses) = (clocks.to_vec(), Vec::from_iter(clocks.iter().map(Course::staying)));
-        let mut broken = BTreeMap::<_, Vec<_>>::new();
+        let mut broken = Vec::new();
         for run in runs {
             let targets = run.bounds.keep_or_solve(&clocks);
             for (tap, offset) in run.bounds.offsets(&targets).into_iter().enumerate() {
@@ -111,17 +111,17 @@ impl Course {
             }
             for at in run.stretches.clone() {
                 let pairs = bounds_of(&stretches[at..=at], clocks.len()).broken_by(&targets);
-                pairs.into_iter().for_each(|pair| broken.entry(pair).or_default().push(at));
+                broken.extend(pairs.into_iter().map(|pair| (pair, at)));
             }
         }
-        // A clock that moves within a stretch fits no correction there. Nor does a proxy, but that stays.
-        let suspicion =
-            |courses: &[Course], tap: usize| (courses[tap].changes.len(), courses[tap].first.abs(), tap);
-        for ((a, b), all) in broken {
-            let tap = std::cmp::max_by_key(a, b, |&tap| suspicion(&courses, tap));
-            if 2 * all.len() <= stretches.len() || !courses[tap].changes.is_empty() {
-                all.into_iter()
-                    .for_each(|at| courses[tap].add_unsteady(&stretches[at.saturating_sub(1)..], at.min(1)));
+        let changes = Vec::from_iter(courses.iter().map(|course| course.changes.len()));
+        // A clock that moves within a stretch fits no correction there.
+        for ((a, b), at) in broken {
+            let course = &mut courses[std::cmp::max_by_key(a, b, |&tap| changes[tap])];
+            if changes[a] + changes[b] > 0 {
+                let around = &stretches[at.saturating_sub(1)..stretches.len().min(at + 2)];
+                let span = around[0][0].time..span(around[around.len() - 1]).end;
+                course.moves.push(ClockMove { span, grace: Micros::ZERO });
             }
         }
         courses
@@ -151,12 +151,6 @@ impl Course {
             let span = start..self.drifted_until;
             self.moves.extend((!span.is_empty()).then_some(ClockMove { span, grace }));
         }
-    }
-
-    /// The clock has moved in the stretch `at`, and may have in those beside it.
-    fn add_unsteady(&mut self, stretches: &[Stretch], at: usize) {
-        let span = stretches[0][0].time..span(stretches.get(at + 1).unwrap_or(&stretches[at])).end;
-        self.moves.push(ClockMove { span, grace: Micros::ZERO });
     }
 }
 

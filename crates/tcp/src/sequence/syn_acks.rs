@@ -47,7 +47,7 @@ impl PairMut<'_> {
         let counters = server.stream.counters();
         let [repeats, guessed] =
             [counters.repeats, counters.spurious].map(|own| own.min(u8::MAX.into()) as u8);
-        if let alike @ 1.. = if has_echo { guessed } else { repeats } {
+        if let alike @ 1.. = if answer.marks.any(Marks::TIMESTAMPS) { guessed } else { repeats } {
             let answers = SynAckAnswers { repeats, guessed, alike, further_acks: 0 };
             self.sender.stream.loss.edit(|boxed| boxed.syn_ack_answers = Some(answers));
         }

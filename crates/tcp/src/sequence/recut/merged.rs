@@ -105,14 +105,13 @@ impl HalfConnection {
         let (start, end, room, mss) =
             (frame.seq(), frame.end(), ethernet_room(frame), self.mss_towards(peer));
         // A message that was one packet may have been resent in two.
-        let may_be_merged = frame.len > room
-            || payloads.has_longer_frames()
-            || (frame.len < room && frame.flags.any(Flags::PSH));
+        let may_be_merged = frame.len > room || payloads.has_longer_frames() || frame.flags.any(Flags::PSH);
         let may_be_jumbo = mss == Mss(0)
             && ((self.seen | peer.seen).intersects(SeenFlags::ANY_SYN) || payloads.has_jumbo_frames());
         if !may_be_merged
             || may_be_jumbo
             || !peer.highest_ack().is_some_and(|ack| end.is_after(ack))
+            || tap != self.tap
             || self.continues_at(tap, frame)
             || self.is_in_recut(start)
             || self.vantages.as_ref().is_some_and(|all| all.has_duplicates())
