@@ -64,6 +64,7 @@ A steady offset leaves 2.0 ms there.
 | 100 ms in 20 s | over 17 ms | No single change was sudden, so none was followed | All null |
 
 Now stretches form runs that one offset fits, and each run is solved from its inner stretches. A clock that stands still has one run, since its bounds cannot contradict each other.
+Marking every stretch that broke its run's correction failed the accuracy gate, since a steady clock's middle can break a stretch's bound. Only a clock that changes is marked so.
 A live cluster with a slew of 200 ms had null sides for 35 s. After that they were off by 3.1 ms, where half the difference between the delays was 3 ms.
 
 A step or slew also spoils the order that round trips give, so a link could skip the moving tap and take its loss. No such link is named now, unless the TTLs rule that out.

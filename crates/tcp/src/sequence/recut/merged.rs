@@ -109,6 +109,7 @@ impl HalfConnection {
         let may_be_jumbo = mss == Mss(0)
             && ((self.seen | peer.seen).intersects(SeenFlags::ANY_SYN) || payloads.has_jumbo_frames());
         if !may_be_merged
+            || frame.len <= LEAST_USUAL_BYTES
             || may_be_jumbo
             || !peer.highest_ack().is_some_and(|ack| end.is_after(ack))
             || tap != self.tap
