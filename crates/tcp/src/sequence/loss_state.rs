@@ -12,7 +12,6 @@ use super::dsack::{CutSacks, PackedRuns, ResentRun, ResentRuns, Unmatched};
 use super::holes::{CaptureLoss, Holes};
 use super::recut::{Recut, ResentFrame};
 use super::syn_acks::SynAckAnswers;
-use crate::connection::HalfConnection;
 use crate::seq::SeqNumber;
 use crate::spare::Spares;
 use crate::stored::flat::FlatReader;
@@ -71,16 +70,6 @@ const NONE: LossState = LossState::Inline { counts: [0; 7], retransmitted_bytes:
 thread_local! {
     static SPARE_RESENT: Spares<Box<Resent>> = const { Spares::new() };
     static SPARE_BOXED: Spares<Box<Boxed>> = const { Spares::new() };
-}
-
-impl HalfConnection {
-    /// Whether an ordinary acknowledgement may settle a doubt, which only the general path looks for.
-    #[inline(always)]
-    pub fn has_telling_acks(&self) -> bool {
-        self.stream.loss.boxed().is_some_and(|boxed| {
-            boxed.awaited_frame.is_some() || self.may_answer_syn_ack_again() || self.awaits_whole_sack()
-        })
-    }
 }
 
 impl Default for LossState {

@@ -5,49 +5,13 @@
 
 use crosstap_packet::{Flags, Marks, Segment, TapId};
 
-use super::observe::{LEAST_PART_BYTES, size_that_fills};
+use super::ResentFrame;
+use super::observe::size_that_fills;
 use crate::connection::{HalfConnection, PairMut, Payloads, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Mss;
 use crate::sequence::rests::{ethernet_room, fills_ipv6_frame, options_bytes};
 use crate::sequence::segment_size::LEAST_USUAL_BYTES;
-use crate::stored::{Stored, stored_struct};
-
-/// A frame of old bytes that may hold several segments. An acknowledgement or a SACK's edge inside it shows where one of them ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ResentFrame {
-    start: SeqNumber,
-    end: SeqNumber,
-    /// Its segments have not shrunk if their length lies within these.
-    least: u16,
-    most: u16,
-}
-
-stored_struct!(ResentFrame { start, end - start, least, most });
-
-impl ResentFrame {
-    /// Both, if the `new` one continues its full segments. Else the one that is more suspect.
-    fn with(self, new: ResentFrame) -> ResentFrame {
-        match self.suspicion() {
-            [_, false] if new.start == self.end => ResentFrame { end: new.end, ..self },
-            own if new.suspicion() > own => new,
-            _ => self,
-        }
-    }
-
-    /// Whether it is surely merged, and whether it is no run of full segments.
-    fn suspicion(self) -> [bool; 2] {
-        let (len, most) = (self.end - self.start, self.most.into());
-        [len > most, !len.is_multiple_of(most)]
-    }
-
-    fn is_shrunk_by(self, edge: SeqNumber) -> bool {
-        let (bytes, [least, most]) = (edge - self.start, [self.least, self.most].map(u32::from));
-        let mut counts = bytes.div_ceil(most.max(1))..=bytes / least.max(1);
-        (LEAST_PART_BYTES..self.end - self.start).contains(&bytes)
-            && !counts.any(|count| bytes.is_multiple_of(count))
-    }
-}
 
 impl PairMut<'_> {
     /// Takes in a sighting before it is counted. The receiver keeps one resent frame at a time, until it has acknowledged it.

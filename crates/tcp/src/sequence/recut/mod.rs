@@ -9,9 +9,11 @@ mod observe;
 
 use crosstap_packet::Segment;
 
-pub use self::merged::ResentFrame;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 use crate::stored::{Stored, stored_struct};
+
+/// What an MTU of 576 leaves, less options.
+const LEAST_PART_BYTES: u32 = 500;
 
 /// The bytes in `start..end` were sent in segments of `whole` bytes, and are resent in ones of `part`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,5 +60,41 @@ impl Recut {
         let is_again =
             !segment.end().is_after(self.rested_twice) && !self.twice_since.is_after(segment.ts_val());
         if stands_for_packet || is_again { Cut::Part } else { Cut::Rest }
+    }
+}
+
+/// A frame of old bytes that may hold several segments. An acknowledgement or a SACK's edge inside it shows where one of them ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResentFrame {
+    start: SeqNumber,
+    end: SeqNumber,
+    /// Its segments have not shrunk if their length lies within these.
+    least: u16,
+    most: u16,
+}
+
+stored_struct!(ResentFrame { start, end - start, least, most });
+
+impl ResentFrame {
+    /// Both, if the `new` one continues its full segments. Else the one that is more suspect.
+    fn with(self, new: ResentFrame) -> ResentFrame {
+        match self.suspicion() {
+            [_, false] if new.start == self.end => ResentFrame { end: new.end, ..self },
+            own if new.suspicion() > own => new,
+            _ => self,
+        }
+    }
+
+    /// Whether it is surely merged, and whether it is no run of full segments.
+    fn suspicion(self) -> [bool; 2] {
+        let (len, most) = (self.end - self.start, self.most.into());
+        [len > most, !len.is_multiple_of(most)]
+    }
+
+    fn is_shrunk_by(self, edge: SeqNumber) -> bool {
+        let (bytes, [least, most]) = (edge - self.start, [self.least, self.most].map(u32::from));
+        let mut counts = bytes.div_ceil(most.max(1))..=bytes / least.max(1);
+        (LEAST_PART_BYTES..self.end - self.start).contains(&bytes)
+            && !counts.any(|count| bytes.is_multiple_of(count))
     }
 }

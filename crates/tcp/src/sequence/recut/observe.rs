@@ -4,14 +4,12 @@ use std::ops::RangeInclusive;
 
 use crosstap_packet::{Flags, Marks, Segment, TapId};
 
-use super::{Cut, Recut};
+use super::{Cut, LEAST_PART_BYTES, Recut};
 use crate::connection::{HalfConnection, Payloads};
 use crate::seq::{SegmentExt, Timestamp};
 use crate::sequence::rests::{fills_ipv6_frame, options_bytes};
 use crate::sequence::{MAX_UNMERGED_BYTES, Mss};
 
-/// What an MTU of 576 leaves, less options.
-pub(super) const LEAST_PART_BYTES: u32 = 500;
 /// So many counts of segments are tried for a range.
 const MOST_TRIES: usize = 8;
 

@@ -1,34 +1,17 @@
-//! Which of several SYN-ACKs arrived.
-//!
-//! After a lost SYN-ACK, both ends' timers fire together: the server resends it, and the client's SYN draws another. The
-//! client's ACK echoes the timestamp of the first that arrived (RFC 3522, section 3.2), so any later one was needless.
-//! Where no timestamp tells them apart, the ACKs are counted, since each further SYN-ACK draws one (RFC 5961, section 4.2).
+//! Reads the client's answers to resent SYN-ACKs.
 
 use crosstap_packet::{Marks, Segment};
 use crosstap_timing::ShortMicros;
 
-use super::{SequenceCounters, TICK};
+use super::SynAckAnswers;
 use crate::connection::{HalfConnection, PairMut, Payloads, SeenFlags};
 use crate::rtt::INITIAL_TIMEOUT;
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{SAME_CLOCK, SegmentExt};
-use crate::stored::{Stored, stored_struct};
+use crate::sequence::{SequenceCounters, TICK};
 
 /// An ACK, an initial window (RFC 6928) and further ACKs, at several taps and with room to spare.
 const SIGHTINGS_BEFORE_LAST_ANSWER: u64 = 64;
-
-/// What a client's ACKs say of the SYN-ACKs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SynAckAnswers {
-    /// The repeats that came before its first ACK, and those of them that were taken for needless by their times.
-    repeats: u8,
-    guessed: u8,
-    /// So many of them no timestamp tells from the one that arrived first.
-    alike: u8,
-    further_acks: u8,
-}
-
-stored_struct!(SynAckAnswers { repeats, guessed, alike, further_acks });
 
 impl PairMut<'_> {
     /// Takes in the acknowledgement that [answers a resent SYN-ACK](HalfConnection::answers_resent_syn_ack).
