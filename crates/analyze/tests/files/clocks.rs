@@ -1052,7 +1052,9 @@ fn a_clock_that_slews_or_steps_briefly_puts_no_loss_on_a_wrong_link() {
     fn slew(time_us: i64, start_ms: i64, by_us: i64) -> i64 {
         ((time_us - start_ms * 1000) / 12).clamp(0, by_us.abs()) * by_us.signum()
     }
-    let errors_us: [fn(i64) -> i64; 5] = [
+    let errors_us: [fn(i64) -> i64; 7] = [
+        |time_us| if time_us < 12 * SECOND { 0 } else { 5000 },
+        |time_us| if time_us < 12 * SECOND { 0 } else { -2000 },
         |time_us| slew(time_us, 12_000, 100_000),
         |time_us| slew(time_us, 12_000, -100_000),
         |time_us| slew(time_us, 39_000, -20_000),
