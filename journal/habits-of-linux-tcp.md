@@ -75,7 +75,7 @@ A new lab compared each merged capture with the same one unmerged. Cells are the
 | The same with 2% loss on two links | 48 | 8 | 1 |
 
 The last showed its part only when that was resent alone, which now counts too. With a steady MTU, no direction became null.
-A new seed then had 0 without loss and 2 with it. One is mended. In the other a lone part of 1,440 bytes passed for the old size, as it is under a clamped MSS.
+A new seed then had 0 without loss and 2 with it. One is mended. In the other a lone part of 1,440 bytes passed for the old size, as it is under a clamped MSS. One direction of the first seed is wrong too, and is not understood.
 Watching the frames of every tap nulled a sound connection in the accuracy gate, so only the timing tap's count. Keeping only the first frame missed two directions at taps in series, so a frame that is no run of full segments replaces one that is.
 The exact MSS would spare the nulls under an MSS just below Ethernet's, but the compact handshake has no room for it.
 
