@@ -229,12 +229,13 @@ pub fn capture(
         if is_set_back {
             interface = Interface::open(name, options)?;
             tap.feed.handle_round(Round::losing(Loss::Before(interface.started())));
-        } else if !awaits_seam && is_time_for_xdp(options.path, &interface, &round) {
+        } else if interface.needs_rings() || !awaits_seam && is_time_for_xdp(options.path, &interface, &round)
+        {
             if let Some(Ok(last)) = next_round.take() {
                 tap.handle_round(&last, None);
             }
-            drop((round, interface));
-            interface = Interface::open(name, options)?;
+            drop(round);
+            interface = interface.reopen()?;
             tap.feed.handle_round(Round::losing(Loss::Before(interface.started())));
         }
     };

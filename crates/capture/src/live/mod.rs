@@ -94,6 +94,7 @@ impl Default for InterfaceOptions {
 /// ```
 pub struct Interface {
     name: String,
+    options: InterfaceOptions,
     index: i32,
     link_type: u16,
     /// Beside XDP, they have only what the host sends.
@@ -138,10 +139,22 @@ pub struct Interface {
 
 impl Interface {
     pub fn open(name: &str, options: InterfaceOptions) -> Result<Interface, CaptureError> {
-        Interface::start(name, options).map_err(|fault| CaptureError { name: name.to_owned(), fault })
+        Interface::start(name, options, None).map_err(|fault| CaptureError { name: name.to_owned(), fault })
     }
 
-    fn start(name: &str, options: InterfaceOptions) -> Result<Interface, CaptureFault> {
+    /// Closes it, and opens it on the path that suits it now. All from its last watermark to the new start is a gap.
+    pub fn reopen(self) -> Result<Interface, CaptureError> {
+        let (name, options, refusal) =
+            (self.name.clone(), self.options, self.needs_rings().then_some(NoXdp::Bypassed));
+        drop(self);
+        Interface::start(&name, options, refusal).map_err(|fault| CaptureError { name, fault })
+    }
+
+    fn start(
+        name: &str,
+        options: InterfaceOptions,
+        refusal: Option<NoXdp>,
+    ) -> Result<Interface, CaptureFault> {
         let ring_bytes = options.buffer_bytes.checked_div(options.rings).unwrap_or(0);
         if options.rings > 64 || !(1 << 20..=2 << 30).contains(&ring_bytes) {
             return Err(CaptureFault::RingSize);
@@ -158,11 +171,14 @@ impl Interface {
         }
         let is_ethernet = matches!(link.hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
         let link_type = if is_ethernet { link_type::ETHERNET } else { link_type::RAW };
-        let xdp = match path::start_xdp(options.path, &mut links, &link, options.buffer_bytes) {
-            Err(why) if options.path == CapturePath::Xdp && !why.may_pass() => {
-                return Err(CaptureFault::NoXdp(why.to_string()));
-            }
-            xdp => xdp,
+        let xdp = match refusal {
+            Some(why) => Err(why),
+            None => match path::start_xdp(options.path, &mut links, link, options.buffer_bytes) {
+                Err(why) if options.path == CapturePath::Xdp && !why.may_pass() => {
+                    return Err(CaptureFault::NoXdp(why.to_string()));
+                }
+                xdp => xdp,
+            },
         };
         // XDP does not see what the host sends.
         let (count, ring_bytes) = match xdp {
@@ -179,15 +195,17 @@ impl Interface {
             rings.push(ring);
         }
         let slots = rings.iter().map(|ring| ring.slots).sum();
-        let (segment_sizes, program) =
-            SegmentSizes::new(slots, link.hardware, xdp.is_ok()).map_err(|error| match error.kind() {
-                io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
-                _ => CaptureFault::NoFilter(error),
-            })?;
+        let (segment_sizes, program) = SegmentSizes::new(slots, link.hardware, |program| {
+            xdp.iter().for_each(|xdp| xdp.leave_out_received(program))
+        })
+        .map_err(|error| match error.kind() {
+            io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
+            _ => CaptureFault::NoFilter(error),
+        })?;
         let mut is_beside_xdp = false;
         if xdp.is_err() {
             rings[0].socket.set_promiscuous(index)?;
-            is_beside_xdp = path::wait_for_other_agents(index);
+            is_beside_xdp = path::wait_for_other_agents(&mut links, link.id)?;
         }
         let mut below = Below::default();
         below.read(&mut links, &link).map_err(denied_as(CaptureFault::HiddenParent))?;
@@ -203,6 +221,7 @@ impl Interface {
         let pace = Pace::new(if xdp.is_ok() { options.buffer_bytes / POOLED_FRAME_BYTES } else { slots });
         Ok(Interface {
             name: name.to_owned(),
+            options,
             index,
             link_type,
             rings,
@@ -249,10 +268,14 @@ impl Interface {
         self.xdp.as_ref().is_ok_and(Xdp::is_shared)
     }
 
-    /// Whether the capture that kept this one from XDP has gone. An interface that is opened once this one is closed
-    /// then gets XDP, and the time between is a gap.
+    /// Whether the capture that kept this one from XDP has gone, so that it could be [reopened](Self::reopen).
     pub fn could_take_xdp(&self) -> bool {
         self.is_alone && self.xdp_program.is_none() && self.why_no_xdp().is_some_and(NoXdp::may_pass)
+    }
+
+    /// Whether frames reach the port without passing XDP. They count as dropped until it is [reopened](Self::reopen).
+    pub fn needs_rings(&self) -> bool {
+        self.xdp.as_ref().is_ok_and(Xdp::is_bypassed)
     }
 
     /// How long after a loss the interface may report it.
@@ -394,12 +417,13 @@ impl Interface {
         );
         (0..below.unhandled).for_each(|_| self.losses.handle_unhandled(now_ns));
         let has_members = self.members.have_stayed_up(&below.members);
-        // A card restarts its queues when it gains or loses a program.
-        let has_restarted = std::mem::replace(&mut self.xdp_program, link.xdp_program) != link.xdp_program;
-        if has_restarted && self.xdp.is_ok() {
+        let has_changed = std::mem::replace(&mut self.xdp_program, link.xdp_program) != link.xdp_program;
+        if self.xdp.is_ok() && (has_changed || link.xdp_program.is_none()) {
             self.end.get_or_insert((now_ns, || CaptureFault::XdpDetached));
         }
-        let has_stayed = now.carrier_changes == before.carrier_changes && !(has_restarted && self.is_card);
+        // A card restarts its queues when it gains or loses a program. A veth empties its own when it loses one.
+        let has_restarted = has_changed && (self.is_card || link.xdp_program.is_none());
+        let has_stayed = now.carrier_changes == before.carrier_changes && !has_restarted;
         let is_whole = !is_misdated && self.end.is_none();
         let is_up = has_members && !had_outage && link.has_carrier && has_stayed && is_whole;
         Ok((dropped + unsent + below.missed + now.missed.saturating_sub(before.missed), is_up))

@@ -13,7 +13,8 @@ use libc::{BPF_ADD, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_MUL, BPF_RSH, BPF_W, BPF
 
 use super::bpf::Operand::{In, Number};
 use super::bpf::{
-    ARGUMENTS, BPF_DW, BPF_JLE, BPF_JNE, FRAME, Program, RESULT, Register, RingBuffer, STACK, helper,
+    ARGUMENTS, BPF_DW, BPF_JLE, BPF_JNE, FRAME, PKT_TYPE, Program, RESULT, Register, RingBuffer, STACK,
+    helper,
 };
 use super::clock::IN_FLIGHT_NS;
 use super::filter::{OTHER_BYTES, PLAIN_TCP_BYTES};
@@ -40,10 +41,14 @@ pub(super) struct SegmentSizes {
 
 impl SegmentSizes {
     /// For rings with so many slots in all. It also returns their filter, for an interface of this `ARPHRD_` type.
-    /// That may keep only what the host sends.
-    pub fn new(slots: usize, hardware: u16, only_sent: bool) -> io::Result<(SegmentSizes, OwnedFd)> {
+    /// That begins with what `leave_out` adds.
+    pub fn new(
+        slots: usize,
+        hardware: u16,
+        leave_out: impl FnOnce(&mut Program),
+    ) -> io::Result<(SegmentSizes, OwnedFd)> {
         let notes = RingBuffer::new(slots)?;
-        let filter = filter(hardware, only_sent, &notes).load_as_socket_filter()?;
+        let filter = filter(hardware, leave_out, &notes).load_as_socket_filter()?;
         Ok((SegmentSizes { notes, sizes: Default::default(), older_until_ns: 0 }, filter))
     }
 
@@ -80,22 +85,21 @@ impl SegmentSizes {
     }
 }
 
-fn filter(hardware: u16, only_sent: bool, notes: &RingBuffer) -> Program {
+fn filter(hardware: u16, leave_out: impl FnOnce(&mut Program), notes: &RingBuffer) -> Program {
     // Places in `struct __sk_buff`.
     const LEN: i16 = 0;
-    const PKT_TYPE: i16 = 4;
     const GSO_SIZE: i16 = 176;
     let [len, kept, size] = [7, 8, 9].map(Register);
     let number = |number: u32| Number(number as i32);
     let mut program = Program::default();
-    program.set(FRAME, In(ARGUMENTS[0])).load(BPF_W, len, (FRAME, LEN)).set(kept, number(OTHER_BYTES));
-    // A loopback interface shows each frame leaving and again arriving.
-    if only_sent || hardware == libc::ARPHRD_LOOPBACK {
+    leave_out(program.set(FRAME, In(ARGUMENTS[0])));
+    program.load(BPF_W, len, (FRAME, LEN)).set(kept, number(OTHER_BYTES));
+    if hardware == libc::ARPHRD_LOOPBACK {
+        // It shows each frame leaving and again arriving.
         program.load(BPF_W, RESULT, (FRAME, PKT_TYPE));
-        program.unless(
-            (RESULT, if only_sent { BPF_JEQ } else { BPF_JNE }, Number(libc::PACKET_OUTGOING.into())),
-            |program| program.exit(Number(0)),
-        );
+        program.unless((RESULT, BPF_JNE, Number(libc::PACKET_OUTGOING.into())), |program| {
+            program.exit(Number(0))
+        });
     }
     if matches!(hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK) {
         // A load past a frame's end would drop the frame uncounted. The kernel has already taken off one VLAN tag.

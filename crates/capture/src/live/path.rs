@@ -1,11 +1,10 @@
 //! Chooses between XDP and the packet rings.
 
 use std::io;
-
-use libc::c_int;
+use std::time::{Duration, Instant};
 
 use super::host_addresses::ip_addresses_behind;
-use super::link::{InterfaceState, Links};
+use super::link::{InterfaceState, LinkId, Links};
 use super::socket::Socket;
 use super::xdp::{self, Port, Xdp};
 
@@ -47,6 +46,8 @@ pub enum NoXdp {
     OtherAgent,
     #[error("the port has another XDP program")]
     OtherProgram,
+    #[error("frames reach the port without passing XDP, as they do from `tc ... mirred ingress`")]
+    Bypassed,
     #[error("XDP needs the capability CAP_NET_ADMIN")]
     NotPermitted,
     #[error("XDP needs Linux 6.6, and a driver that has it at this MTU: {0}")]
@@ -62,7 +63,11 @@ impl NoXdp {
 
 impl From<io::Error> for NoXdp {
     fn from(error: io::Error) -> NoXdp {
-        if error.raw_os_error() == Some(libc::EPERM) { NoXdp::NotPermitted } else { NoXdp::Refused(error) }
+        match error.raw_os_error() {
+            Some(libc::EPERM) => NoXdp::NotPermitted,
+            Some(libc::EBUSY | libc::EEXIST) => NoXdp::OtherProgram,
+            _ => NoXdp::Refused(error),
+        }
     }
 }
 
@@ -70,26 +75,44 @@ impl From<io::Error> for NoXdp {
 pub(super) fn start_xdp(
     wanted: CapturePath,
     links: &mut Links,
-    link: &InterfaceState,
+    mut link: InterfaceState,
     bytes: usize,
 ) -> Result<Xdp, NoXdp> {
-    let index = link.id.index;
+    /// An agent that has attached the program may take this long until it answers, or until it has gone.
+    const PATIENCE: Duration = Duration::from_secs(2);
     if wanted == CapturePath::Rings {
         return Err(NoXdp::NotWanted);
     }
+    let (index, began) = (link.id.index, Instant::now());
+    loop {
+        match find_port(wanted, links, &link) {
+            Err(NoXdp::OtherProgram | NoXdp::OtherAgent) if began.elapsed() < PATIENCE => {}
+            port => return Ok(Xdp::start(port?, index, bytes)?),
+        }
+        std::thread::sleep(PATIENCE / 100);
+        link = links.get(link.id)?.ok_or(NoXdp::NoPort)?;
+    }
+}
+
+fn find_port(wanted: CapturePath, links: &mut Links, link: &InterfaceState) -> Result<Port, NoXdp> {
     // Only by joining does a successor give each frame the same time as the agent before it.
-    if let Some(port) = Port::join(index)? {
-        return Ok(Xdp::start(port, index, bytes)?);
+    if let Some(gate) = link.xdp_program
+        && let Some(port) = Port::join(gate)?
+    {
+        return Ok(port);
     }
     check_port(links, link)?;
     if wanted == CapturePath::Auto {
         check_dedicated(link)?;
     }
+    if let Some(gate) = link.xdp_program {
+        return Err(if xdp::has_agents(gate) { NoXdp::OtherAgent } else { NoXdp::OtherProgram });
+    }
     // The card would restart its queues, and the other capture may not notice what it loses.
     if link.captures > 0 {
         return Err(NoXdp::OtherCapture);
     }
-    Ok(Xdp::start(Port::open(index)?, index, bytes)?)
+    Ok(Port::open(links, link.id.index)?)
 }
 
 fn check_port(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp> {
@@ -97,8 +120,6 @@ fn check_port(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp> {
         link.hardware == libc::ARPHRD_ETHER && (link.is_card && !link.is_bundle || link.peer.is_some());
     if !is_port || link.has_master || links.has_further_addresses(link.id.index)? {
         Err(NoXdp::NoPort)
-    } else if link.xdp_program.is_some() {
-        Err(if xdp::has_agents(link.id.index) { NoXdp::OtherAgent } else { NoXdp::OtherProgram })
     } else if rustix::system::uname().version().to_string_lossy().contains("PREEMPT_RT") {
         Err(NoXdp::RealTime)
     } else if Socket::new(true)?.has_lro(link.id.index) {
@@ -120,10 +141,10 @@ fn check_dedicated(link: &InterfaceState) -> Result<(), NoXdp> {
 
 /// Waits until the XDP of other agents passes all frames, once this capture has asked for promiscuous mode.
 /// Returns whether there are any.
-pub(super) fn wait_for_other_agents(index: c_int) -> bool {
-    let has_agents = xdp::has_agents(index);
+pub(super) fn wait_for_other_agents(links: &mut Links, id: LinkId) -> io::Result<bool> {
+    let has_agents = links.get(id)?.and_then(|link| link.xdp_program).is_some_and(xdp::has_agents);
     if has_agents {
         std::thread::sleep(xdp::LEASE + xdp::LEASE / 10);
     }
-    has_agents
+    Ok(has_agents)
 }

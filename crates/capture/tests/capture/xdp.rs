@@ -359,3 +359,51 @@ fn auto_takes_xdp_only_on_a_dedicated_port_where_it_harms_no_other_capture() {
     let has_ends = || crosstap_packet::tunnel_ends().is_some();
     assert!(matches!(auto("c").why_no_xdp(), Some(NoXdp::NotDedicated)) || has_ends());
 }
+
+#[test]
+fn frames_that_tc_puts_into_the_port_behind_xdp_are_a_gap_until_the_rings_take_over() {
+    if !enter_namespace() || crosstap_testkit::find_program("tc").is_none() {
+        return;
+    }
+    let mut wire = raw_pair();
+    ip("link add name c type veth peer name d; link set dev c addrgenmode none; link set dev d addrgenmode none");
+    ip("link set dev c up; link set dev d up");
+    output("tc", "qdisc add dev b clsact");
+    output("tc", "filter add dev b ingress protocol ip u32 match u32 0 0 action mirred ingress mirror dev d");
+    let mut interface = Interface::open("d", XDP).unwrap();
+    let mut send = |interface: &mut Interface| {
+        (0..10).for_each(|_| wire.write_all(&frame(&typed_ip(false, 6, &tcp(0, 0)), 0)).unwrap());
+        let (sent, seen) = (now(), catch_up(interface).unwrap());
+        (seen.frames, seen.dropped, seen.gap_until >= sent, interface.needs_rings())
+    };
+    assert_eq!(send(&mut interface), (0, 10, true, true));
+    interface = interface.reopen().unwrap();
+    assert_eq!(send(&mut interface), (10, 0, false, false));
+    assert!(matches!(interface.why_no_xdp(), Some(NoXdp::Bypassed)));
+}
+
+#[test]
+fn captures_that_start_together_all_get_xdp() {
+    if !enter_namespace() {
+        return;
+    }
+    raw_pair();
+    let open = || Interface::open("b", InterfaceOptions { path: CapturePath::Auto, ..XDP }).unwrap();
+    let all = thread::scope(|scope| [(); 3].map(|()| scope.spawn(open)).map(|thread| thread.join().unwrap()));
+    assert_eq!(
+        all.each_ref().map(|interface| interface.why_no_xdp().map(NoXdp::to_string)),
+        [None, None, None]
+    );
+}
+
+#[test]
+fn a_capture_shares_no_program_with_one_whose_interface_was_removed() {
+    if !enter_namespace() {
+        return;
+    }
+    ip("link add name b index 77 up type veth peer name a");
+    let _deaf = Interface::open("b", XDP).unwrap();
+    ip("link delete dev b; link add name b index 77 up type veth peer name a");
+    let _hearing = Interface::open("b", XDP).unwrap();
+    assert!(output("ip", "link show dev b").contains("xdp"));
+}

@@ -12,6 +12,7 @@ use self::Operand::{In, Number};
 use super::{Map, create};
 
 const BPF_ALU64: u32 = 0x07;
+const BPF_ATOMIC: u32 = 0xc0;
 const BPF_MOV: u32 = 0xb0;
 pub const BPF_DW: u32 = 0x18;
 pub const BPF_JNE: u32 = 0x50;
@@ -43,6 +44,9 @@ pub const ARGUMENTS: [Register; 5] = [Register(1), Register(2), Register(3), Reg
 /// The frame's `struct __sk_buff` or `struct xdp_md`. The kernel wants it here for [`Program::load_from_frame`].
 pub const FRAME: Register = Register(6);
 pub const STACK: Register = Register(10);
+
+/// Where a `struct __sk_buff` says whom the frame is for.
+pub const PKT_TYPE: i16 = 4;
 
 /// An instruction's second operand.
 #[derive(Clone, Copy)]
@@ -157,12 +161,16 @@ impl Program {
 
     /// Stores a word that other CPUs see only after all earlier stores. It may spoil `from`.
     pub fn publish(&mut self, (base, offset): (Register, i16), from: Register) -> &mut Program {
-        const BPF_ATOMIC: u32 = 0xc0;
         const EXCHANGE: i32 = 0xe1;
         match cfg!(target_arch = "x86_64") {
             true => self.store(BPF_DW, (base, offset), In(from)),
             false => self.add_whole(BPF_STX | BPF_DW | BPF_ATOMIC, base, from, offset, EXCHANGE),
         }
+    }
+
+    /// Adds to a word that other CPUs add to as well.
+    pub fn add_atomically(&mut self, (base, offset): (Register, i16), from: Register) -> &mut Program {
+        self.add_whole(BPF_STX | BPF_DW | BPF_ATOMIC, base, from, offset, BPF_ADD as i32)
     }
 
     pub fn labels<const N: usize>(&mut self) -> [Label; N] {

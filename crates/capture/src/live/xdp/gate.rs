@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering;
 
@@ -17,7 +18,7 @@ use libc::{
 use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16, load_bounds};
 use crate::live::bpf::Operand::{In, Number};
 use crate::live::bpf::{
-    ARGUMENTS, BPF_DW, BPF_JLT, BPF_JNE, FRAME, Label, Map, Program, RESULT, Register, helper,
+    ARGUMENTS, BPF_DW, BPF_JLT, BPF_JNE, FRAME, Label, Map, PKT_TYPE, Program, RESULT, Register, helper,
 };
 use crate::live::mapping::Mapping;
 
@@ -34,6 +35,10 @@ const SEATED: i16 = 24;
 /// So many IP addresses of each version are known. Tunnels to others pass.
 const ADDRESSES: i16 = 4;
 const V4_ADDRESSES: i16 = 32;
+/// From this time until `DROP_UNTIL`, no frame of another host is on its way from the gate to the stack.
+const CLEAR_FROM: i16 = 48;
+/// The port's address as a number.
+const ADDRESS_NUMBER: i16 = 56;
 const V6_ADDRESSES: i16 = 64;
 /// A byte for each UDP port, which is set if mirrors may be sent there.
 const MIRROR_PORTS: i16 = 128;
@@ -102,6 +107,7 @@ impl Board {
     /// Says which frames are the host's. ERSPAN to its addresses is a mirror's, unless it `takes_erspan` itself.
     pub fn set_host(&self, [a, b, c, d, e, f]: [u8; 6], addresses: &[IpAddr], takes_erspan: bool) {
         self.set(ADDRESS, u64::from_ne_bytes([a, b, c, d, e, f, 0, 0]));
+        self.set(ADDRESS_NUMBER, u64::from_be_bytes([0, 0, a, b, c, d, e, f]));
         self.set(ENDS_ERSPAN, takes_erspan.into());
         let (mut v4, mut v6) = (Vec::new(), Vec::new());
         for address in addresses {
@@ -129,9 +135,41 @@ impl Board {
         }
     }
 
-    /// Frames that are not the host's end at the gate until this time, by the stamps' clock. Later ones pass.
-    pub fn drop_until(&self, time_ns: u64) {
-        self.set(DROP_UNTIL, time_ns);
+    /// Frames that are not the host's end at the gate during this time, by the stamps' clock. Later ones pass.
+    pub fn drop_during(&self, time_ns: Range<u64>) {
+        /// Longer than a frame takes up the stack.
+        const CLEARING_NS: u64 = 1_000_000_000;
+        // Zero until the first time, before which no socket of an agent's is looking.
+        let until_ns = self.memory.word(DROP_UNTIL as usize).load(Ordering::Acquire);
+        if (1..time_ns.start).contains(&until_ns) {
+            self.set(CLEAR_FROM, time_ns.start + CLEARING_NS);
+        }
+        self.set(DROP_UNTIL, time_ns.end);
+    }
+
+    pub fn stop_dropping(&self) {
+        self.set(DROP_UNTIL, 1);
+    }
+
+    /// Ends a socket's filter for each received frame, since the recorders have those. But one that the gate would have
+    /// dropped cannot have come through it, and is counted at this place in a map.
+    pub fn leave_out_received(&self, program: &mut Program, (map, at): (&Map, usize)) {
+        let ([word, other, ..], [number, board]) = (ARGUMENTS, [7, 8].map(Register));
+        let [sent, done] = program.labels();
+        program
+            .load(BPF_W, word, (FRAME, PKT_TYPE))
+            .jump_if((word, BPF_JEQ, Number(libc::PACKET_OUTGOING.into())), sent);
+        program.jump_if((word, BPF_JNE, Number(libc::PACKET_OTHERHOST.into())), done);
+        program.set_address(board, &self.map, 0).call(helper::KTIME_GET_TAI_NS);
+        for (at, test) in [(DROP_UNTIL, BPF_JGT), (CLEAR_FROM, BPF_JLT)] {
+            program.load(BPF_DW, word, (board, at)).jump_if((RESULT, test, In(word)), done);
+        }
+        // The port's address may just have changed.
+        program.load_from_frame(BPF_H, 0).set(number, In(RESULT)).compute(BPF_LSH, number, Number(32));
+        program.load_from_frame(BPF_W, 2).compute(BPF_OR, number, In(RESULT));
+        program.load(BPF_DW, word, (board, ADDRESS_NUMBER)).jump_if((word, BPF_JEQ, In(number)), done);
+        program.set_address(word, map, at).set(other, Number(1)).add_atomically((word, 0), other);
+        program.place(done).exit(Number(0)).place(sent);
     }
 
     /// If a CPU is at work on a frame, a time that is no later than that frame's stamp. Otherwise it has recorded or

@@ -82,25 +82,25 @@ impl Watch {
             has_changed = self.look(&mut links, changes.take() || has_changed).is_err();
             self.seat.answer(self.port.descriptors());
             // An agent that was killed has left its recorder.
-            for empty in (0..SEATS).filter_map(|number| Seat::take(self.index, number)) {
+            for empty in (0..SEATS).filter_map(|number| Seat::take(self.port.gate, number)) {
                 self.port.board.remove_recorder(empty.number);
             }
         }
     }
 
     fn look(&self, links: &mut Links, has_changed: bool) -> io::Result<()> {
-        let (board, now_ns) = (&self.port.board, stamp_clock_ns());
+        let (board, looked_ns) = (&self.port.board, stamp_clock_ns());
         let Some(link) = links.get(LinkId::here(self.index))? else { return Ok(()) };
         // All agents together ask for promiscuous mode once.
         let is_shared = link.captures > 1 || link.has_master || links.has_further_addresses(self.index)?;
         if is_shared {
-            board.drop_until(0);
+            board.stop_dropping();
         }
         if has_changed {
             board.set_host(link.address, &ip_addresses_behind(link.address)?, links.has_erspan()?);
         }
         if !is_shared {
-            board.drop_until(now_ns + LEASE.as_nanos() as u64);
+            board.drop_during(stamp_clock_ns()..looked_ns + LEASE.as_nanos() as u64);
         }
         self.is_shared.store(is_shared, Ordering::Relaxed);
         Ok(())

@@ -11,6 +11,7 @@ mod seat;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use libc::c_int;
 
@@ -18,10 +19,11 @@ use self::gate::SEATS;
 use self::keeper::Keeper;
 pub(super) use self::keeper::LEASE;
 pub(super) use self::lane::Lane;
-use self::lane::Pool;
+use self::lane::{Pool, state};
 pub(super) use self::port::Port;
 use self::seat::Seat;
 pub(super) use self::seat::is_any_taken as has_agents;
+use super::bpf::Program;
 use super::clock::clock_offset_ns;
 use super::mapping::Mapping;
 
@@ -32,14 +34,16 @@ pub(super) struct Xdp {
     pub memory: Arc<Mapping>,
     /// One for each CPU.
     pub lanes: Vec<Lane>,
+    pool: Arc<Pool>,
     offset_ns: u64,
+    bypassed: u64,
 }
 
 impl Xdp {
     /// Every frame that is stamped after it has returned is recorded or counted.
     pub fn start(port: Port, index: c_int, bytes: usize) -> io::Result<Xdp> {
         let (pool, port) = (Arc::new(Pool::new(bytes, port.cpus)?), Arc::new(port));
-        let seat = (0..SEATS).find_map(|number| Seat::take(index, number));
+        let seat = (0..SEATS).find_map(|number| Seat::take(port.gate, number));
         let seat = seat.ok_or_else(|| io::Error::other(format!("{SEATS} agents capture it already")))?;
         let recorder = recorder::recorder(&port.board, &pool, seat.number).load_as_xdp()?;
         port.board.add_mirror_ports();
@@ -49,17 +53,30 @@ impl Xdp {
             memory: Arc::clone(&pool.memory),
             lanes: (0..port.cpus).map(|cpu| Lane::new(&pool, cpu)).collect(),
             port,
+            pool,
+            bypassed: 0,
             offset_ns: clock_offset_ns(),
         })
     }
 
-    /// Prepares the lanes for a round whose clock has shown `now_ns`. Returns how many frames have found no room, and
+    /// Prepares the lanes for a round whose clock has shown `now_ns`. Returns how many frames were lost, and
     /// whether those that wait may get wrong times.
     pub fn look(&mut self, now_ns: u64) -> (u64, bool) {
         let before_ns = std::mem::replace(&mut self.offset_ns, clock_offset_ns());
-        let dropped =
+        let dropped: u64 =
             self.lanes.iter_mut().map(|lane| lane.look(&self.port.board, now_ns, self.offset_ns)).sum();
-        (dropped, before_ns != self.offset_ns)
+        let bypassed = self.pool.state_memory.word(state::BYPASSED as usize).load(Ordering::Acquire);
+        (dropped + bypassed - std::mem::replace(&mut self.bypassed, bypassed), before_ns != self.offset_ns)
+    }
+
+    /// Begins the filter of the ring for what the host sends.
+    pub fn leave_out_received(&self, program: &mut Program) {
+        self.port.board.leave_out_received(program, (&self.pool.states, state::BYPASSED as usize));
+    }
+
+    /// Whether that filter has met frames that did not come through the gate.
+    pub fn is_bypassed(&self) -> bool {
+        self.bypassed > 0
     }
 
     /// Whether all frames also go up the host's stack, since something else wants them.

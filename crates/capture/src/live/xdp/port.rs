@@ -8,6 +8,7 @@ use libc::c_int;
 use super::gate::Board;
 use super::seat::{self, SHARED};
 use crate::live::bpf::{self, Map};
+use crate::live::link::{LinkId, Links};
 use crate::live::socket::Socket;
 
 pub struct Port {
@@ -16,23 +17,35 @@ pub struct Port {
     /// A packet socket that gets no frames, and keeps the port in promiscuous mode.
     promiscuity: OwnedFd,
     pub cpus: usize,
+    /// The number by which the kernel knows the gate.
+    pub gate: u32,
 }
 
 impl Port {
     /// Attaches a new gate. A card then restarts its queues.
-    pub fn open(index: c_int) -> io::Result<Port> {
+    pub fn open(links: &mut Links, index: c_int) -> io::Result<Port> {
         let (cpus, socket) = (possible_cpus()?, Socket::new(true)?);
         let board = Board::new(cpus)?;
         let attachment = bpf::attach_xdp(&board.gate().load_as_xdp()?, index)?;
         socket.set_promiscuous(index)?;
-        Ok(Port { board, attachment, promiscuity: socket.into(), cpus })
+        let gate = links
+            .get(LinkId::here(index))?
+            .and_then(|link| link.xdp_program)
+            .ok_or(io::ErrorKind::NotFound)?;
+        Ok(Port { board, attachment, promiscuity: socket.into(), cpus, gate })
     }
 
-    /// That of the agents that are there. `None` if none of them answers.
-    pub fn join(index: c_int) -> io::Result<Option<Port>> {
-        let Some([board, recorders, attachment, promiscuity]) = seat::ask(index) else { return Ok(None) };
+    /// That of the agents that share this gate. `None` if none of them answers.
+    pub fn join(gate: u32) -> io::Result<Option<Port>> {
+        let Some([board, recorders, attachment, promiscuity]) = seat::ask(gate) else { return Ok(None) };
         let cpus = possible_cpus()?;
-        Ok(Some(Port { board: Board::of(Map(board), Map(recorders), cpus)?, attachment, promiscuity, cpus }))
+        Ok(Some(Port {
+            board: Board::of(Map(board), Map(recorders), cpus)?,
+            attachment,
+            promiscuity,
+            cpus,
+            gate,
+        }))
     }
 
     pub fn descriptors(&self) -> [BorrowedFd<'_>; SHARED] {

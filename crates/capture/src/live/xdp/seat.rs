@@ -1,6 +1,6 @@
 //! How the agents of one port find each other. A driver takes one program, so they share the [gate](super::gate).
 //!
-//! Each has a *seat*: a name among the namespace's abstract sockets, which ends with its process. There it gives any
+//! Each has a *seat*: a name among the namespace's abstract sockets, made of the number that the kernel gave the gate. There it gives any
 //! newcomer the descriptors that keep the gate attached. So the gate goes when the last agent has gone, in whatever way.
 
 use std::io::{self, IoSlice, IoSliceMut};
@@ -8,7 +8,6 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
-use libc::c_int;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -29,9 +28,9 @@ pub struct Seat {
 
 impl Seat {
     /// `None` if it is taken.
-    pub fn take(index: c_int, number: u32) -> Option<Seat> {
+    pub fn take(gate: u32, number: u32) -> Option<Seat> {
         let socket = new_socket().ok()?;
-        net::bind(&socket, &name(index, number).ok()?).ok()?;
+        net::bind(&socket, &name(gate, number).ok()?).ok()?;
         Some(Seat { number, socket })
     }
 
@@ -54,14 +53,14 @@ impl Seat {
 }
 
 /// Whether an agent has a seat at the port, even a stopped one or one of another user.
-pub fn is_any_taken(index: c_int) -> bool {
-    (0..SEATS).any(|number| call(index, number).is_ok())
+pub fn is_any_taken(gate: u32) -> bool {
+    (0..SEATS).any(|number| call(gate, number).is_ok())
 }
 
 /// What the port's agents share, from the first that answers.
-pub fn ask(index: c_int) -> Option<[OwnedFd; SHARED]> {
+pub fn ask(gate: u32) -> Option<[OwnedFd; SHARED]> {
     (0..SEATS).find_map(|number| {
-        let socket = call(index, number).ok().filter(is_trusted)?;
+        let socket = call(gate, number).ok().filter(is_trusted)?;
         rustix::io::ioctl_fionbio(&socket, false).ok()?;
         sockopt::set_socket_timeout(&socket, Timeout::Recv, Some(PATIENCE)).ok()?;
         let (mut space, mut version) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(SHARED))], [0]);
@@ -74,9 +73,9 @@ pub fn ask(index: c_int) -> Option<[OwnedFd; SHARED]> {
     })
 }
 
-fn call(index: c_int, number: u32) -> io::Result<OwnedFd> {
+fn call(gate: u32, number: u32) -> io::Result<OwnedFd> {
     let socket = new_socket()?;
-    net::connect(&socket, &name(index, number)?)?;
+    net::connect(&socket, &name(gate, number)?)?;
     Ok(socket)
 }
 
@@ -95,6 +94,6 @@ fn new_socket() -> io::Result<OwnedFd> {
     )?)
 }
 
-fn name(index: c_int, number: u32) -> io::Result<SocketAddrUnix> {
-    Ok(SocketAddrUnix::new_abstract_name(format!("crosstap-xdp/{index}/{number}").as_bytes())?)
+fn name(gate: u32, number: u32) -> io::Result<SocketAddrUnix> {
+    Ok(SocketAddrUnix::new_abstract_name(format!("crosstap-xdp/{gate}/{number}").as_bytes())?)
 }
