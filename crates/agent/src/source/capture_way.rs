@@ -17,7 +17,7 @@ impl WayReport {
             return;
         }
         let (path, reason) = match (interface.why_no_xdp(), wanted) {
-            (Some(why), _) => ("rings", why.to_string()),
+            (Some(why), _) => ("packet", why.to_string()),
             _ if now.1 => {
                 ("xdp", "slowed, since another capture or interface wants all of the port's frames".into())
             }

@@ -65,13 +65,14 @@ pub(super) struct Counters {
     pub unsent: u64,
 }
 
-/// Becomes readable when an interface or an address of this namespace changes.
+/// Becomes readable when an interface, a qdisc or an address of this namespace changes.
 pub(super) struct LinkChanges(OwnedFd);
 
 impl LinkChanges {
     pub fn new() -> io::Result<LinkChanges> {
         let socket = new_socket(libc::AF_NETLINK, libc::SOCK_RAW, libc::NETLINK_ROUTE)?;
-        let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
+        let groups =
+            libc::RTMGRP_LINK | libc::RTMGRP_TC | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
         rustix::net::bind(&socket, &SocketAddrNetlink::new(0, groups as u32))?;
         Ok(LinkChanges(socket))
     }
@@ -163,6 +164,17 @@ impl Links {
             ))
         };
         Ok(self.read_all(is_erspan)?.contains(&true))
+    }
+
+    /// Whether `tc` may have filters for what an interface receives.
+    pub fn has_ingress_qdisc(&mut self, index: c_int) -> io::Result<bool> {
+        const TC_H_INGRESS: u32 = 0xffff_fff1;
+        // A `struct tcmsg` is a word longer than a link's header, and has the index in the same place.
+        self.ask((libc::RTM_GETQDISC, libc::AF_UNSPEC), libc::NLM_F_DUMP, LinkId::here(index), &[0; 4])?;
+        let place = |message: &[u8]| {
+            Ok((c_int::from_ne_bytes(field(message, 20)?), u32::from_ne_bytes(field(message, 28)?)))
+        };
+        Ok(self.read_all(place)?.contains(&(index, TC_H_INGRESS)))
     }
 
     /// Whether an interface also listens to unicast addresses that are not its own, as it does below a macvlan.

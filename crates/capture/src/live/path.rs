@@ -20,13 +20,14 @@ pub enum CapturePath {
     Auto,
     /// XDP on any port that takes it.
     Xdp,
-    Rings,
+    /// The packet rings.
+    Packet,
 }
 
 /// Why an interface is not captured through XDP.
 #[derive(Debug, thiserror::Error)]
 pub enum NoXdp {
-    #[error("they were asked for")]
+    #[error("that was asked for")]
     NotWanted,
     #[error("XDP is only for an Ethernet card or a veth, with nothing stacked on it")]
     NoPort,
@@ -34,6 +35,8 @@ pub enum NoXdp {
         "the port has an IP address, and no tunnel ends are named, so it may not be dedicated to a mirror"
     )]
     NotDedicated,
+    #[error("the port has an ingress qdisc, whose filters may want all frames")]
+    Filtered,
     #[error("its driver, {0}, is not known to suit XDP")]
     UnknownDriver(String),
     #[error("the card merges segments (LRO)")]
@@ -80,7 +83,7 @@ pub(super) fn start_xdp(
 ) -> Result<Xdp, NoXdp> {
     /// An agent that has attached the program may take this long until it answers, or until it has gone.
     const PATIENCE: Duration = Duration::from_secs(2);
-    if wanted == CapturePath::Rings {
+    if wanted == CapturePath::Packet {
         return Err(NoXdp::NotWanted);
     }
     let (index, began) = (link.id.index, Instant::now());
@@ -103,7 +106,7 @@ fn find_port(wanted: CapturePath, links: &mut Links, link: &InterfaceState) -> R
     }
     check_port(links, link)?;
     if wanted == CapturePath::Auto {
-        check_dedicated(link)?;
+        check_dedicated(links, link)?;
     }
     if let Some(gate) = link.xdp_program {
         return Err(if xdp::has_agents(gate) { NoXdp::OtherAgent } else { NoXdp::OtherProgram });
@@ -130,10 +133,13 @@ fn check_port(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp> {
 }
 
 /// Attaching interrupts a card's traffic for a moment, which only a mirror's port is sure to bear.
-fn check_dedicated(link: &InterfaceState) -> Result<(), NoXdp> {
+fn check_dedicated(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp> {
     let takes_tunnels = crosstap_packet::tunnel_ends().is_some_and(|ends| !ends.is_empty());
     if !takes_tunnels && !ip_addresses_behind(link.address)?.is_empty() {
         return Err(NoXdp::NotDedicated);
+    }
+    if links.has_ingress_qdisc(link.id.index)? {
+        return Err(NoXdp::Filtered);
     }
     let driver = Socket::new(true)?.driver(link.id.index).unwrap_or_else(|| "unnamed".into());
     if KNOWN_DRIVERS.contains(&&*driver) { Ok(()) } else { Err(NoXdp::UnknownDriver(driver)) }

@@ -16,7 +16,7 @@ use crosstap_testkit::{add_guest, enter_namespace, ip};
 use crosstap_timing::{CaptureTime, Micros};
 
 pub const SMALL: InterfaceOptions =
-    InterfaceOptions { path: CapturePath::Rings, rings: 4, buffer_bytes: 64 << 20 };
+    InterfaceOptions { path: CapturePath::Packet, rings: 4, buffer_bytes: 64 << 20 };
 pub const XDP: InterfaceOptions = InterfaceOptions { path: CapturePath::Xdp, ..SMALL };
 const PAYLOAD_BYTES: usize = 300_000;
 

@@ -273,6 +273,12 @@ fn other_hosts_frames_pass_for_as_long_as_something_else_wants_them() {
         ip(undoing);
         wait_for_verdict(&mut wire, &mirrored, true);
     }
+    if crosstap_testkit::find_program("tc").is_some() {
+        for (change, is_ended) in [("add", false), ("delete", true)] {
+            output("tc", &format!("qdisc {change} dev b clsact"));
+            wait_for_verdict(&mut wire, &mirrored, is_ended);
+        }
+    }
     ip("link set dev b promisc on");
     let mut other = Interface::open("b", SMALL).unwrap();
     catch_up(&mut interface).unwrap();
@@ -366,7 +372,9 @@ fn frames_that_tc_puts_into_the_port_behind_xdp_are_a_gap_until_the_rings_take_o
         return;
     }
     let mut wire = raw_pair();
-    ip("link add name c type veth peer name d; link set dev c addrgenmode none; link set dev d addrgenmode none");
+    ip(
+        "link add name c type veth peer name d; link set dev c addrgenmode none; link set dev d addrgenmode none",
+    );
     ip("link set dev c up; link set dev d up");
     output("tc", "qdisc add dev b clsact");
     output("tc", "filter add dev b ingress protocol ip u32 match u32 0 0 action mirred ingress mirror dev d");

@@ -86,7 +86,7 @@ enum Capture {
     /// XDP, on any port that takes it
     Xdp,
     /// The packet rings, which cost the kernel ten times as much
-    Rings,
+    Packet,
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
@@ -167,7 +167,7 @@ impl Args {
             let path = match self.capture {
                 None | Some(Capture::Auto) => CapturePath::Auto,
                 Some(Capture::Xdp) => CapturePath::Xdp,
-                Some(Capture::Rings) => CapturePath::Rings,
+                Some(Capture::Packet) => CapturePath::Packet,
             };
             return Source::interface(name, InterfaceOptions { path, buffer_bytes, ..default });
         }

@@ -121,14 +121,14 @@ fn takeovers_on_a_busy_port_count_every_frame_once_and_leave_no_partial_record_t
 
 #[test]
 fn takeovers_on_a_busy_port_count_every_frame_once_and_leave_no_partial_record_through_the_rings() {
-    take_over(3, "pps=20k,duration=10m", "--ring-size 256MiB --capture rings", "rings");
+    take_over(3, "pps=20k,duration=10m", "--ring-size 256MiB --capture packet", "packet");
 }
 
 #[test]
 #[ignore = "it takes minutes, and four cores"]
 fn twenty_takeovers_on_a_very_busy_port_leave_no_partial_record() {
     take_over(20, "pps=300k,duration=10m", "--capture xdp", "xdp");
-    take_over(20, "pps=150k,duration=10m", "--capture rings", "rings");
+    take_over(20, "pps=150k,duration=10m", "--capture packet", "packet");
 }
 
 fn overflow(options: &str) {
@@ -156,7 +156,7 @@ fn frames_read_and_dropped_are_those_sent_to_a_stopped_agent_through_xdp() {
 
 #[test]
 fn frames_read_and_dropped_are_those_sent_to_a_stopped_agent_through_the_rings() {
-    overflow("--ring-size 32MiB --capture rings");
+    overflow("--ring-size 32MiB --capture packet");
 }
 
 /// Ends the tap. Each run of a connection's frames without a pause must then be in records in full, unless one of those
@@ -223,7 +223,7 @@ fn kill_and_hang(options: &str, expected_path: &str) {
         // An agent that hangs does not hide the port from its successor, which gets XDP once it is gone.
         agent.process.signal(Signal::STOP).unwrap();
         let mut hung = std::mem::replace(&mut agent, mirrored.agent(&["--take-over"]));
-        assert_eq!(path(&mirrored.goes_on()), "rings");
+        assert_eq!(path(&mirrored.goes_on()), "packet");
         hung.process.kill().unwrap();
         let is_back =
             |books: &TapCounters| books.capture.as_ref().is_some_and(|way| way.path == expected_path);
@@ -242,5 +242,5 @@ fn agents_that_are_killed_or_hang_lose_nothing_unmarked_and_leave_no_program_thr
 
 #[test]
 fn agents_that_are_killed_or_hang_lose_nothing_unmarked_through_the_rings() {
-    kill_and_hang("--ring-size 64MiB --capture rings", "rings");
+    kill_and_hang("--ring-size 64MiB --capture packet", "packet");
 }

@@ -10,7 +10,7 @@ use crate::live::{IDLE_TIMEOUT, enter_namespace, far_listener, wait_past_lead_in
 
 #[test]
 fn successors_replace_an_agent_with_no_gap_and_tell_systemd_first() {
-    replace_twice("rings");
+    replace_twice("packet");
 }
 
 #[test]

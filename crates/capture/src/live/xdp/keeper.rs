@@ -33,14 +33,16 @@ struct Watch {
     port: Arc<Port>,
     seat: Seat,
     index: c_int,
+    has_filters: AtomicBool,
     is_shared: AtomicBool,
     is_stopping: AtomicBool,
 }
 
 impl Keeper {
     pub fn start(port: &Arc<Port>, seat: Seat, index: c_int) -> io::Result<Keeper> {
-        let [is_shared, is_stopping] = Default::default();
-        let watch = Arc::new(Watch { port: Arc::clone(port), seat, index, is_shared, is_stopping });
+        let [has_filters, is_shared, is_stopping] = Default::default();
+        let watch =
+            Arc::new(Watch { port: Arc::clone(port), seat, index, has_filters, is_shared, is_stopping });
         let mut keeper = Keeper { watch: Arc::clone(&watch), thread: None };
         let (mut links, changes) = (Links::new()?, LinkChanges::new()?);
         // A capture that begins from now on knows that it has to wait for the lease, and an earlier one is seen.
@@ -91,8 +93,14 @@ impl Watch {
     fn look(&self, links: &mut Links, has_changed: bool) -> io::Result<()> {
         let (board, looked_ns) = (&self.port.board, stamp_clock_ns());
         let Some(link) = links.get(LinkId::here(self.index))? else { return Ok(()) };
+        if has_changed {
+            self.has_filters.store(links.has_ingress_qdisc(self.index)?, Ordering::Relaxed);
+        }
         // All agents together ask for promiscuous mode once.
-        let is_shared = link.captures > 1 || link.has_master || links.has_further_addresses(self.index)?;
+        let is_shared = link.captures > 1
+            || self.has_filters.load(Ordering::Relaxed)
+            || link.has_master
+            || links.has_further_addresses(self.index)?;
         if is_shared {
             board.stop_dropping();
         }
