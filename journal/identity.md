@@ -47,14 +47,51 @@ This is about a tenth of the tracker's time, and nothing was tuned. Valgrind can
 - Behind an optimiser that renumbers IP IDs, about half of 1,500 uploads with timestamps were wrong, and now none.
 - Where the first mirror drops retransmissions, 3 of 60,000 uploads are wrong (seeds 25450, 27485, 58817), against 5 of 15,000.
 
+## The census
+
+**Problem.** The ledger still left wrong counts, and gave up on merged frames. Of 3,000 uploads beside a sampled mirror, 11 to 94 were wrong with IP IDs or timestamps. With bare headers
+419 to 600 were wrong and 1,350 more `ambiguous`. The gate's merging tap made `packets` 3,477 too low. That looked like a fault of the clocks, since correcting them hid it. But it was in one
+scenario alone, whose route moves: a tap that joins late awaits a copy of every earlier packet, so it takes all parts of a merged frame for copies.
+
+**Choice.** Count what each vantage shows. That takes no matching, and gives three rules, all applied when the record is written:
+
+| Rule | Gain by itself, in 3,000 uploads with clocks up to 120 ms apart |
+|---|---|
+| No count is below a vantage's own | Sampled mirror with IP IDs: 65 wrong to 48; bare: 600 to 376 |
+| Beside samples, believe the ledger whatever the headers | 48 to 27; bare: 376 to 56, and none marked |
+| Vantages whose bytes add up have shared the packets out | The gate's `packets`: 3,477 to 75. Linux TCP with a move or spraying behind a merging tap: 87 and 246 too low, to 0 |
+
+A counter in each vantage would have cost 16 bytes and two additions in every series. Instead only the difference from a plain series is kept, which the fast path and trains never change.
+For that the fast path no longer takes a packet that passes awaited copies.
+
+The rest came from smaller faults, which the census made visible:
+
+| Fault | Gain |
+|---|---|
+| A vantage that showed a new segment forgot that it awaited a later retransmission | 27 wrong to 3 |
+| Duplicate ACKs with other SACK blocks passed for rewritten headers | Bare: 33 wrong to 14; taking the full tap's count once the ledger has closed, to 1 |
+| The compact state knew a router's second side, but kept no vantage for it | TTL changes by one, bare: 190 wrong and 1,200 marked, to 0 and 31 |
+| An optimiser's bare early ACK was timed against the server's | 1,139 of 1,500 uploads reversed, to 0. The handshake's order now stands |
+| Its retransmission seemed to lack a cause, since the other tap had its early ACK | 16 of 1,500 to 0 |
+| A segment behind a hole at a later tap passed for the first part of a smaller cut | A probed black hole on Linux: 817 losses for 806, to 806 |
+| A merged retransmission with a short tail was counted in the MSS, which is rounded up to 100 | The gate's `lost between`: 8 to 0 |
+
+| Option that lost | Why |
+|---|---|
+| Keep a ledger open longer if a vantage has joined late | It mended nothing, and trains took too few packets |
+| Add up any vantages whose bytes fit | A tap behind a lossy link and one that the route had left: 88 packets for 58 |
+| Clear the mark of a direction that is shown exactly twice, whatever the other shows | Bare moves with wrong clocks: 11 wrong to 79 |
+| Keep awaiting every retransmission that another vantage has shown | With bare headers, a sound link was blamed |
+
+**The maximum round trip.** Where a merging tap's clock was slow, 0.8.0 timed whole frames. Their ends wait longest, so its maximum was nearer the truth and its mean further.
+Corrected clocks lost that, and failed the gate. Timing every flight's end would cost all connections time and change their mean. So only where the later tap merges, a sample that
+has ended is kept for its frame's end, and raises the maximum alone. The gate's error went from 30,209 ms to 20,009, against 27,352 in 0.8.0.
+
 ## What is left
 
 | Situation | What is known |
 |---|---|
-| Frames merged at one tap, and a move or spraying | No ledger is kept. On Linux TCP, `packets` was 1% too low |
-| Frames merged at one tap, behind an MTU black hole with probing | A sound link got 11 segments of 806, or the lossy one 17% too many |
-| A sampled mirror in a series of three | Its links got up to 21 lost segments, before it was known to be sampled |
-| Bare headers beside a sampled mirror | 14% to about 20% of the uploads are miscounted and not marked, mostly by a few ACKs |
-| A mirror that drops 1 packet in 30 | `packets` is one too high in about 1 of 100 uploads |
-| An optimiser, bare headers and early ACKs | The order of the taps can be reversed, in 266 of 1,500 uploads at first. In `optimisers.rs`, 1,139 of 1,500 have loss on the reversed link |
-| An optimiser without IP IDs | Its own retransmission passes for a copy, in about 1 of 100 uploads |
+| A segment that is lost behind a merging first tap | It was only shown within a frame, so `packets` lacks it |
+| Frames merged at one tap, behind an MTU black hole with probing | On Linux TCP, 49 of 60 such directions have null loss counts, although another tap shows the parts |
+| A mirror that drops 1 packet in 30 | `packets` was one too high in about 1 of 100 uploads, before the census |
+| A move to other taps, or sprayed layers | Up to 1 in 100 uploads has a wrong count, and up to 2.4 with uncorrected clocks |

@@ -119,13 +119,16 @@ impl FullState {
         }
         pair.follow_resent_frames(tap, segment, payloads);
         let cut = pair.sender.follow_recut(tap, segment, pair.peer, payloads);
+        let (mss, merged_rests) = pair.sender.merged_parts(segment).unwrap_or((mss, 0));
         let mut context = SegmentContext {
+            merged_rests,
             rtt,
             is_resumed,
             is_rest: cut == Cut::Rest || (cut == Cut::AsBefore && is_rest),
             is_recut: cut != Cut::AsBefore,
             mss,
             syn_repeats: payloads.syn_repeats(),
+            has_long_frames: payloads.has_longer_frames(),
             ..pair.context(tap, segment, first, rules)
         };
         context.ack_is_timely |= peer_silence > longest_lead;
@@ -271,6 +274,7 @@ impl PairMut<'_> {
             ack: peer.highest_ack(),
             is_acked_here: peer.ack_at(tap).is_some_and(|ack| !segment.end().is_after(ack)),
             is_unacked_here: peer.ack_at(tap).is_some_and(|ack| segment.end().is_after(ack)),
+            is_awaited_here: peer.ack_at(tap) == Some(segment.seq()),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap
                 || peer.sightings == 0
@@ -286,8 +290,10 @@ impl PairMut<'_> {
             was_resent: segment.seq_len() > 0 && sender.stream.has_resent(segment),
             is_rest: false,
             is_recut: false,
+            merged_rests: 0,
             is_owed_report: peer.is_owed(segment),
             syn_repeats: 0,
+            has_long_frames: false,
             retries_byte: sender.fingerprint.is_retried_byte(segment, ts_val, silence),
             may_be_copy: false,
             peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),

@@ -200,7 +200,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     if sender.sightings == 0 {
         return Direction { first_seq, last_seq, ..Direction::default() };
     }
-    let mut counters = sender.stream.counters();
+    let (mut counters, payloads) = (sender.stream.counters(), full.payloads[side as usize]);
     let vantages = sender.vantages.as_deref();
     let (copies, copied_bytes) = vantages.map_or((0, 0), |vantages| (vantages.copies, vantages.copied_bytes));
     let (mut copies, mut copied_bytes) = counters.old.add_to(copies, copied_bytes);
@@ -225,6 +225,17 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         copies = copies.min(sender.sightings - sender.sightings.div_ceil(layers));
         copied_bytes = copied_bytes.min(sender.sighted_bytes - sender.sighted_bytes.div_ceil(layers));
     }
+    let (mut maybe_copies, has_frames) = (0, payloads.has_longer_frames());
+    if let Some(volume) = vantages.and_then(|vantages| vantages.volume_in_series(sender, peer, has_frames)) {
+        copies = sender.sightings.saturating_sub_signed(volume.packets);
+        let before =
+            std::mem::replace(&mut copied_bytes, sender.sighted_bytes.saturating_sub_signed(volume.bytes));
+        // The vantages may have taken these bytes for retransmissions.
+        maybe_copies =
+            copied_bytes.saturating_sub(before).div_ceil(payloads.longest_unmerged().into()) as u32;
+    }
+    let bytes = sender.sighted_bytes.saturating_sub(copied_bytes);
+    let least = vantages.map(|vantages| vantages.least_volume(sender, bytes, has_frames)).unwrap_or_default();
     // An assumed shift is confirmed if the acknowledgements end where the stream does.
     let acks_match = !peer.has(SeenFlags::ASSUMED_SHIFT) || peer.ack == sender.stream.next;
     let acks_seen = established && acks_match && peer.has(SeenFlags::ACK) && sender.has(SeenFlags::POSITION);
@@ -250,14 +261,14 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let (spurious, lost_after) = (spurious.filter(|_| is_need_known), lost_after.filter(|_| is_need_known));
     let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0)).max(maybe_needless);
     let samples = vantages.map_or(0, |vantages| vantages.possible_samples(sender, peer.highest_ack()));
-    let doubtful = counters.doubtful.saturating_add(samples).min(counters.retransmissions);
+    let doubtful = counters.doubtful.saturating_add(samples).max(maybe_copies).min(counters.retransmissions);
     // Between parallel taps, reordering looks just like a longer route or a later clock.
     let is_sprayed = sender.has(SeenFlags::SPRAYED) && !vantages.is_some_and(|vantages| vantages.in_series());
     let counted = || Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
-        packets: sender.sightings.saturating_sub(copies).max(1),
-        bytes: sender.sighted_bytes.saturating_sub(copied_bytes),
+        packets: sender.sightings.saturating_sub(copies).max(least.packets.cast_unsigned()).max(1),
+        bytes: bytes.max(least.bytes.cast_unsigned()),
         taps,
         retransmissions: Some(counters.retransmissions),
         retransmitted_bytes: Some(counters.retransmitted_bytes),

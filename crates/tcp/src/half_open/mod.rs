@@ -279,7 +279,7 @@ impl HalfOpen {
         let tap = self.halves[CLIENT].tap(u64::from(self.passage >> SPAN_BITS) % MAX_TAPS);
         // A copy that is stamped after the answer comes too late to be taken off.
         let is_in_time = self.halves[SERVER].packets() == 0 || took.widen() <= self.reply();
-        (!took.is_zero() && is_in_time).then_some(TimedPassage { took, tap, ttl: u8::MAX })
+        (!took.is_zero() && is_in_time).then_some(TimedPassage { took, tap, ttl: u8::MAX, is_merged: false })
     }
 
     /// The same of the answer, if its last copy is the last packet so far.
@@ -290,7 +290,7 @@ impl HalfOpen {
         let first = if head.server_first() == 1 { self.first_seen() } else { self.reply_time() };
         is_known.then(|| {
             let took = (self.last_seen() - first).shorten();
-            TimedPassage { took, tap: server.tap(server.tap_count() - 1), ttl: u8::MAX }
+            TimedPassage { took, tap: server.tap(server.tap_count() - 1), ttl: u8::MAX, is_merged: false }
         })
     }
 

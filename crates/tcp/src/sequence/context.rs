@@ -22,6 +22,8 @@ pub struct SegmentContext {
     pub is_acked_here: bool,
     /// That tap shows acknowledgements, but none of it.
     pub is_unacked_here: bool,
+    /// The highest that it has shown asks for this segment, whatever an optimiser has told another tap.
+    pub is_awaited_here: bool,
     /// Neither direction's acknowledgements are stamped before their data.
     pub clocks_agree: bool,
     /// No parallel tap, whose clock may be any other, shows the receiver's acknowledgements.
@@ -37,12 +39,16 @@ pub struct SegmentContext {
     pub was_resent: bool,
     /// It is the [rest](super::rests) of a packet whose start has been retransmitted.
     pub is_rest: bool,
+    /// How many rests a tap has merged into it.
+    pub merged_rests: u32,
     /// It is [shorter than the packet](super::recut) that first had its bytes, and so neither that nor its copy.
     pub is_recut: bool,
     /// It has the D-SACK of a repeat that has not been reported yet.
     pub is_owed_report: bool,
     /// How many of the direction's repeats were SYNs.
     pub syn_repeats: u32,
+    /// Some of the direction's frames may have been merged.
+    pub has_long_frames: bool,
     /// It is the sender's latest packet, a single byte, over again, and too soon for a keep-alive.
     pub retries_byte: bool,
     /// It repeats bytes with headers as old as a copy's.

@@ -132,6 +132,8 @@ impl SequenceCounters {
             }
             _ if coverage.repeated > 0 => {
                 let segments = context.mss.segments_in(coverage.repeated_bytes(segment));
+                add(&mut self.rests, context.merged_rests.min(segments));
+                let segments = segments.saturating_sub(context.merged_rests);
                 // A delayed original repeats the bytes of its own retransmission, which has been counted
                 // already.
                 let is_original = may_be_original

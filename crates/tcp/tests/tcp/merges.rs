@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_packet::{Flags, TapId};
-use crosstap_record::Direction;
+use crosstap_packet::{Flags, Marks, Side, TapId};
+use crosstap_record::{Direction, Record};
 use rand::prelude::*;
 
 use crate::misreadings::upload;
@@ -74,7 +74,6 @@ fn frames_that_only_some_taps_merge_add_no_retransmission_and_no_loss() {
 
 /// Only the first tap merges, and no link loses anything, so a later tap shows each segment on its own.
 #[test]
-#[should_panic(expected = "packets are missing")]
 fn frames_that_only_one_tap_merges_hide_no_packet_when_the_route_moves() {
     const D: TapId = 3;
     let is_short = |seed: u64, merges: bool, moves: bool| {
@@ -102,6 +101,66 @@ fn frames_that_only_one_tap_merges_hide_no_packet_when_the_route_moves() {
     assert_eq!(short(true, true), 0, "packets are missing");
 }
 
+/// Its clock is slow, so that it shows each frame before the tap ahead of it shows the parts.
+#[test]
+fn a_later_tap_that_merges_with_a_slow_clock_hides_no_packet_on_either_route() {
+    const D: TapId = 3;
+    for seed in 0..3_000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (upload, _) = upload(rng, 0.0);
+        let moved_ms = upload.sent_ms(upload.burst * rng.random_range(1..upload.bursts)) - 1.0;
+        let show = |packet: &Packet| {
+            let mut taps = if packet.sighting.ms() > moved_ms { [C, D] } else { [A, B] };
+            taps.rotate_left(usize::from(!packet.is_clients()));
+            packet.along(&taps, 2)
+        };
+        let mut shown = Vec::from_iter(upload.packets().iter().flat_map(show));
+        for tap in [B, D] {
+            merge_at(&mut shown, tap, rng.random_range(2..10));
+            shown = shifted(&shown, tap, -2.0);
+        }
+        let c2s = record(&shown).c2s;
+        assert_eq!((c2s.packets, c2s.bytes, c2s.retransmissions), upload.volume(), "{seed}");
+    }
+}
+
+/// The client's segments of these lengths, which leave together and pass taps A and C. The MSS is 1,440.
+fn flight(ms: f64, mut seq: u32, lengths: &[u32]) -> Vec<Sighting> {
+    let show = |(&len, index): (&u32, u8)| {
+        seq += len;
+        let sent = client(ms + 0.01 * f64::from(index), "A", seq - len, 5_000, len);
+        [sent, sent.routed(C, 1.0)]
+    };
+    lengths.iter().zip(0..).flat_map(show).collect()
+}
+
+/// The record of `flights`, and of the server's ACKs with these times and numbers, if tap C merges the flights.
+fn merged_flights(flights: &[Vec<Sighting>], acks: &[(f64, u32)]) -> Record {
+    let acks = acks.iter().map(|&(ms, ack)| server(ms, "A", 5_000, ack, 0));
+    let opening = handshake().into_iter().map(|own| own.with(|own| own.mss = 1_440));
+    let show = |own: Sighting| match own.segment.sender {
+        Side::Low => [own, own.routed(C, 1.0)],
+        Side::High => [own.at(C), own.routed(A, 1.0)],
+    };
+    let mut shown = Vec::from_iter(opening.chain(acks).flat_map(show).chain(flights.concat()));
+    merge_at(&mut shown, C, 10);
+    record(&shown)
+}
+
+#[test]
+fn a_merged_retransmission_that_ends_in_a_short_segment_puts_no_loss_on_the_link() {
+    let lengths = [1_428, 1_428, 1_428, 121];
+    let flights = [flight(100.0, 1_000, &lengths), flight(400.0, 1_000, &lengths)];
+    let c2s = merged_flights(&flights, &[(410.0, 5_405)]).c2s;
+    assert_eq!((c2s.retransmissions, losses(&c2s)), (Some(4), [0, 0, 4].map(Some)));
+}
+
+#[test]
+fn the_last_segment_of_a_merged_frame_raises_the_maximum_round_trip_and_not_the_mean() {
+    let record = merged_flights(&[flight(100.0, 1_000, &[1_000; 3])], &[(110.0, 2_000), (135.0, 4_000)]);
+    assert_eq!((record.rtt_mean_us, record.rtt_max_us), (Some(40_000), Some(65_000)));
+}
+
 /// The link from tap B to tap C drops a flight of full segments, which the sender then resends in smaller ones.
 fn probed_black_hole(stack: Stack, flight: u32, small: u32) -> Vec<Sighting> {
     let end = 1_000 + flight * SEGMENT_BYTES;
@@ -127,13 +186,39 @@ fn probed_black_hole(stack: Stack, flight: u32, small: u32) -> Vec<Sighting> {
 }
 
 #[test]
-#[should_panic(expected = "merging changes the loss")]
 fn frames_that_only_one_tap_merges_add_nothing_to_a_black_holes_loss() {
     for stack in Stack::ALL {
-        let mut shown = probed_black_hole(stack, 2, 700);
+        let shown = probed_black_hole(stack, 2, 700);
         let dropped = BTreeMap::from([((B, C), 4)]);
         assert_eq!(link_losses(&shown).1, dropped, "{stack:?}");
-        merge_at(&mut shown, B, 10);
-        assert_eq!(link_losses(&shown).1, dropped, "merging changes the loss: {stack:?}");
+        for tap in [A, B, C] {
+            let mut shown = shown.clone();
+            merge_at(&mut shown, tap, 10);
+            assert_eq!(link_losses(&shown).1, dropped, "merging at {tap} changes the loss: {stack:?}");
+        }
+    }
+}
+
+/// Linux falls back to 1,024 bytes, and later resends a probe that was too big in two parts. Merged, those look like the probe.
+#[test]
+fn a_lost_mtu_probe_is_one_loss_whichever_tap_merges_its_parts() {
+    let sent = |ms, offset: u32, len| client(ms, "A", 1_000 + offset, 5_000, len);
+    let acked = |ms, offset: u32| server(ms, "A", 5_000, 1_000 + offset, 0);
+    let fallback =
+        [sent(100.0, 0, 1_448), sent(400.0, 0, 1_024), acked(410.0, 1_024), sent(440.0, 1_024, 424)];
+    let probe = [acked(450.0, 1_448), sent(500.0, 1_448, 1_395), sent(505.0, 2_843, 1_342)];
+    let asked = acked(515.0, 1_448).sacking(3_843, 5_185, Marks::SACK);
+    let recovery =
+        [asked, sent(545.0, 1_448, 1_342), client(545.01, "PA", 3_790, 5_000, 53), acked(555.0, 4_185)];
+    let mut all = after_handshake([&fallback[..], &probe, &recovery].concat());
+    all[..2].iter_mut().for_each(|own| own.segment.mss = 1_460);
+    let show = |sighting: Sighting| {
+        let packet = Packet { sighting, is_lost: sighting.segment.len > 1_342 };
+        packet.along(if packet.is_clients() { &[A, B, C] } else { &[C, B, A] }, 2)
+    };
+    for (headers, tap) in ALL_HEADERS.into_iter().flat_map(|own| [A, B, C].map(|tap| (own, tap))) {
+        let mut shown = Vec::from_iter(dressed(all.clone(), headers).into_iter().flat_map(show));
+        merge_at(&mut shown, tap, 10);
+        assert_eq!(link_losses(&shown).1, BTreeMap::from([((B, C), 2)]), "{headers:?} {tap}");
     }
 }

@@ -249,7 +249,6 @@ fn segments_that_an_optimiser_holds_back_and_restamps_are_no_retransmissions() {
         let (_, bytes, retransmissions) = upload.volume();
         assert_eq!(c2s.lost_between, None, "seed {seed}");
         let found = (c2s.bytes, c2s.retransmissions);
-        // Without an IP ID, the optimiser's own retransmission can pass for a copy.
-        assert!(found == (bytes, retransmissions) || (!upload.has_ids && found.0 < bytes), "seed {seed}");
+        assert_eq!(found, (bytes, retransmissions), "seed {seed}");
     }
 }

@@ -1,18 +1,18 @@
 //! Uploads without IP IDs through an optimiser that stands between taps A and C and acknowledges early.
 
 use crosstap_packet::Flags;
-use crosstap_record::Direction;
 use rand::prelude::*;
 
 use crate::misreadings::upload;
-use crate::routes::seen;
+use crate::routes::{losses, seen, volume};
 use crate::script::*;
 use crate::transfer::*;
 
-/// The uploads whose record is whole. The client sends a few bursts at once, which the optimiser paces out. Only tap C
-/// shows the server's ACKs and the optimiser's retransmissions.
-fn whole_uploads(has_timestamps: bool) -> impl Iterator<Item = (u64, Upload, Direction)> {
-    (0..1_500).filter_map(move |seed| {
+/// Every upload must have a whole record, its own counts, and all its loss behind the taps. The client sends a few bursts at
+/// once, which the optimiser paces out. Only tap C shows the server's ACKs and the optimiser's retransmissions.
+#[track_caller]
+fn assert_exact(has_timestamps: bool) {
+    for seed in 0..1_500 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let upload = Upload { has_ids: false, has_timestamps, ..upload(rng, 0.03).0 };
         let (stack, bursts_at_once) = (Stack { has_ids: false, has_timestamps }, rng.random_range(2..5));
@@ -31,20 +31,18 @@ fn whole_uploads(has_timestamps: bool) -> impl Iterator<Item = (u64, Upload, Dir
                 None => vec![shown[0]],
             }
         });
-        record.partial_reasons.is_empty().then_some((seed, upload, record.c2s))
-    })
+        let (found, lost) = ((volume(&record.c2s), losses(&record.c2s)), upload.lost.len() as u32);
+        assert_eq!(found, (upload.volume(), [0, 0, lost].map(Some)), "seed {seed}");
+        assert!(record.partial_reasons.is_empty(), "seed {seed}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the taps are reversed")]
 fn an_optimisers_early_acks_keep_the_order_of_the_taps_with_bare_headers() {
-    let reversed = whole_uploads(false).filter(|(.., c2s)| c2s.lost_between == Some((C, A))).count();
-    assert_eq!(reversed, 0, "the taps are reversed");
+    assert_exact(false);
 }
 
 #[test]
-#[should_panic(expected = "a retransmission passes for a copy")]
 fn an_optimisers_own_retransmission_counts_without_ip_ids() {
-    let short = whole_uploads(true).filter(|(_, upload, c2s)| c2s.bytes < upload.volume().1).count();
-    assert_eq!(short, 0, "a retransmission passes for a copy");
+    assert_exact(true);
 }

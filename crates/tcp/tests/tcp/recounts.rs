@@ -98,32 +98,39 @@ fn assert_bounds(scene: Scene, [with_ids, with_timestamps, bare]: [[u64; 2]; 3])
     }
 }
 
-#[test]
-fn a_sampled_mirror_seldom_changes_a_count() {
-    assert_bounds(Scene::SampledMirror, [[1, 4], [3, 5], [15, 22]]);
+/// Of 2,000 uploads with either kind of clock, none may be marked, and one in a thousand wrong.
+#[track_caller]
+fn assert_right_beside_a_sampled_mirror(has_ids: bool, has_timestamps: bool) {
+    let stack = Stack { has_ids, has_timestamps };
+    let is_wrong =
+        |&at: &u64| is_wrong(Scene::SampledMirror, at / 2, stack, at % 2 == 1).expect("a whole record");
+    let wrong = Vec::from_iter((0..4_000).filter(is_wrong));
+    assert!(wrong.len() <= 4, "{wrong:?}");
 }
 
 #[test]
-#[should_panic(expected = "are wrong: Stack { has_ids: false, has_timestamps: false }")]
-fn bare_headers_beside_a_sampled_mirror_are_counted_rightly_or_marked() {
-    assert_bounds(Scene::SampledMirror, [[1, 4], [3, 5], [3, 5]]);
+fn a_sampled_mirror_changes_no_count() {
+    assert_bounds(Scene::SampledMirror, [[0, 0]; 3]);
 }
 
 #[test]
-#[should_panic(expected = "are wrong: Stack { has_ids: true")]
+fn bare_headers_beside_a_sampled_mirror_are_counted_rightly() {
+    assert_right_beside_a_sampled_mirror(false, false);
+}
+
+#[test]
 fn headers_with_ip_ids_beside_a_sampled_mirror_are_counted_rightly() {
-    assert_bounds(Scene::SampledMirror, [[0, 0], [3, 5], [15, 22]]);
+    assert_right_beside_a_sampled_mirror(true, false);
 }
 
 #[test]
-#[should_panic(expected = "are wrong: Stack { has_ids: false, has_timestamps: true }")]
 fn headers_with_only_timestamps_beside_a_sampled_mirror_are_counted_rightly() {
-    assert_bounds(Scene::SampledMirror, [[1, 4], [0, 0], [15, 22]]);
+    assert_right_beside_a_sampled_mirror(false, true);
 }
 
 #[test]
-fn a_ttl_that_changes_by_one_seldom_changes_a_count() {
-    assert_bounds(Scene::TtlChangeByOne, [[0, 0], [2, 2], [6, 8]]);
+fn a_ttl_that_changes_by_one_changes_no_count() {
+    assert_bounds(Scene::TtlChangeByOne, [[0, 0]; 3]);
 }
 
 #[test]

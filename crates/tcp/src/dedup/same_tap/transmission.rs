@@ -178,7 +178,9 @@ impl LatestPacket<'_> {
                     && !self.is_retransmission_awaited()
             }
             // The sender may have yet to hear of this acknowledgement.
-            _ => is_at_front && !has_resent && !is_bare && !context.peer_has_asked,
+            _ => {
+                is_at_front && !has_resent && !is_bare && !context.peer_has_asked && !context.is_awaited_here
+            }
         };
         is_outside_recovery
             && self.is_repeated_without_cause(segment)

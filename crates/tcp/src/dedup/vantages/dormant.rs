@@ -86,6 +86,7 @@ impl Vantages {
         let probe = Probe::over_by(revival.last);
         let mut vantages = Vantages { list, series_score, duplicates, probe, ..Vantages::default() };
         vantages.resume_stall(revival.last, sender.stream.next, blind);
+        vantages.begin_census(sender);
         sender.vantages = Some(Box::new(vantages));
         Some(())
     }

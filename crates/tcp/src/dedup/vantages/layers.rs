@@ -4,6 +4,8 @@
 //! that has overtaken another in its layer passes for a copy. But each layer shows a packet only once, which bounds
 //! the number of copies.
 
+use crosstap_packet::Side;
+
 use super::Vantages;
 use super::ledger::LEAST_LAYERED;
 use super::loss_between::PARTIAL_SHARE;
@@ -130,9 +132,14 @@ impl FullState {
     /// Whether a ledger doubts the counts, and no layers have been found that explain them.
     pub fn has_doubted_packets(&self) -> bool {
         let [low, high] = &self.halves;
-        let is_doubted = |side: &HalfConnection, peer| {
-            side.vantages.as_ref().is_some_and(|own| own.doubts_packets(peer) && !own.all_show_each(side))
+        let is_doubted = |side: Side| {
+            let ((sender, peer), has_frames) =
+                (self.pair(side), self.payloads[side as usize].has_longer_frames());
+            sender.vantages.as_ref().is_some_and(|own| {
+                (own.doubts_packets(peer) && !own.all_show_each(sender))
+                    && own.volume_in_series(sender, peer, has_frames).is_none()
+            })
         };
-        (is_doubted(low, high) || is_doubted(high, low)) && !low.is_layered() && !high.is_layered()
+        (is_doubted(Side::Low) || is_doubted(Side::High)) && !low.is_layered() && !high.is_layered()
     }
 }

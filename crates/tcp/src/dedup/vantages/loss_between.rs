@@ -448,7 +448,9 @@ impl Hop<'_> {
         let Hop { up, down, .. } = self;
         let is_dead =
             down.is_cut_off() && (up.stream.next.is_after(down.stream.next) || down.has_more_holes_than(up));
-        !is_dead && order_by_round_trip(up, down, peer.vantages.as_deref()) == 0
+        // A round trip that ends with an optimiser's bare ACK has the wrong sign.
+        let may_be_forged = peer.has_bare_headers() && up.ttl < down.ttl;
+        !is_dead && (may_be_forged || order_by_round_trip(up, down, peer.vantages.as_deref()) == 0)
     }
 }
 

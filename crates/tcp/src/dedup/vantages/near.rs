@@ -17,6 +17,8 @@ pub struct TimedPassage {
     pub took: ShortMicros,
     pub tap: TapId,
     pub ttl: u8,
+    /// That tap has merged it with the segments that followed it.
+    pub is_merged: bool,
 }
 
 /// A time from a direction's last tap to the receiver and back.
@@ -61,12 +63,16 @@ impl HalfConnection {
     #[inline(always)]
     pub fn note_passage(&mut self, tap: TapId, segment: &Segment, peer: &HalfConnection) {
         if tap != self.tap
-            && let Some(took) = self.sample.age_of(segment)
+            && let Some(timed_end) = self.sample.timed_end()
+            && let Some(took) = self
+                .sample
+                .age_of(&Segment { len: segment.len - merged_after(timed_end, segment), ..*segment })
             && took.cast_signed() > SignedShortMicros::ZERO
             && (segment.seq_len() > 0 && segment.ttl <= self.ttl && !segment.marks.any(Marks::RESTAMPED))
             && let Some(vantages) = &mut self.vantages
+            && (timed_end == segment.end() || vantages.list.len() == 2)
         {
-            let (end, ttl) = (segment.end(), segment.ttl);
+            let (end, ttl, is_merged) = (segment.end(), segment.ttl, timed_end != segment.end());
             let answers_at = |tap| peer.sightings > 0 && peer.tap == tap;
             let is_better = vantages.near.passage.is_none_or(|(known_end, known)| {
                 let is_further =
@@ -74,9 +80,15 @@ impl HalfConnection {
                 known_end != end || (answers_at(tap), is_further) > (answers_at(known.tap), false)
             });
             if is_better {
-                vantages.near.passage = Some((end, TimedPassage { took, tap, ttl }));
+                vantages.near.passage = Some((end, TimedPassage { took, tap, ttl, is_merged }));
             }
         }
+    }
+
+    /// The end of the frame that a later tap has merged the timed segment into.
+    #[inline(always)]
+    pub fn timed_frame_end(&self) -> Option<SeqNumber> {
+        self.vantages.as_ref()?.near.passage.filter(|(_, passage)| passage.is_merged).map(|(end, _)| end)
     }
 
     /// Gives the segment that is being timed a passage which was noted elsewhere.
@@ -90,7 +102,10 @@ impl HalfConnection {
     #[inline(always)]
     pub fn time_near_side(&mut self, end: SeqNumber, side_rtt: SignedShortMicros, answer_tap: TapId) {
         if let Some(Vantages { near, list, .. }) = self.vantages.as_deref_mut()
-            && let Some((_, passage)) = near.passage.take().filter(|&(known_end, _)| known_end == end)
+            && let Some((_, passage)) = near
+                .passage
+                .take_if(|(known_end, _)| !known_end.is_after(end))
+                .filter(|&(known_end, _)| known_end == end)
             && let Some(side) = passage
                 .rest_of(side_rtt, answer_tap, || list.iter().any(|own| own.active && own.tap == answer_tap))
             && near.least.is_none_or(|least| side.time < least.time)
@@ -109,16 +124,24 @@ impl HalfConnection {
     }
 }
 
+/// How many bytes follow `end` in a frame that holds it.
+#[inline(always)]
+fn merged_after(end: SeqNumber, frame: &Segment) -> u32 {
+    Some(frame.end() - end).filter(|&rest| rest < frame.len).unwrap_or(0)
+}
+
 impl Stored for NearTiming {
     fn put(&self, out: &mut Vec<u8>) {
         self.least.map(|NearSide { time, tap }| (time, tap)).put(out);
-        self.passage.map(|(end, TimedPassage { took, tap, ttl })| ((end, took), (tap, ttl))).put(out);
+        self.passage
+            .map(|(end, TimedPassage { took, tap, ttl, is_merged })| ((end, took), (tap, (ttl, is_merged))))
+            .put(out);
     }
 
     fn get(input: &mut StateReader) -> Option<NearTiming> {
         let least = Option::get(input)?.map(|(time, tap)| NearSide { time, tap });
-        let passage =
-            Option::get(input)?.map(|((end, took), (tap, ttl))| (end, TimedPassage { took, tap, ttl }));
+        let passage = Option::get(input)?
+            .map(|((end, took), (tap, (ttl, is_merged)))| (end, TimedPassage { took, tap, ttl, is_merged }));
         Some(NearTiming { passage, least })
     }
 }

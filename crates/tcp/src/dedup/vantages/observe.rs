@@ -6,6 +6,7 @@ use crosstap_timing::ShortMicros;
 
 use super::Vantages;
 use super::delay::is_sent_once;
+use super::ledger::CensusEntry;
 use super::set::VantageSet;
 use super::sighting::PlacedSighting;
 use super::stall::DirectionProgress;
@@ -23,6 +24,9 @@ const LAG_UNIT: ShortMicros = ShortMicros::from_millis(4);
 
 /// A tap that trails by more IP IDs than this may as well show random ones.
 const MOST_IDS_IN_FLIGHT: u16 = 255;
+
+/// More copies than a vantage can await, with room to count on.
+const ALL_COPIES: u32 = u32::MAX / 2;
 
 /// What has been made of a sighting.
 struct Verdict {
@@ -48,19 +52,20 @@ impl HalfConnection {
         }
     }
 
-    /// The analysis of a segment that may be a copy. Also returns whether it counts as a packet.
+    /// The analysis of a segment that may be a copy. Also returns whether it counts as a packet, and what it adds to the census.
     pub fn observe_in_vantages(
         &mut self,
         tap: TapId,
         segment: &Segment,
         fingerprint: Fingerprint,
         context: &SegmentContext,
-    ) -> (Observation, bool) {
+    ) -> (Observation, bool, Option<CensusEntry>) {
         let mut vantages = self.take_vantages();
         let was_timing = (self.tap, self.ttl) == (tap, segment.ttl) || self.ttl == 0;
         let is_probe = vantages.is_next_bare_probe(tap, segment);
         let found = vantages.find(tap, segment, self, context);
         let before = found.and_then(|found| vantages.prepare_ledger(found, segment, self, context));
+        let entry = found.map(|(at, _)| vantages.census_entry(at, segment, self));
         let mut is_duplicate = false;
         let (mut observed, counted) = match found.map(|(at, _)| at) {
             Some(at) if is_probe => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
@@ -97,7 +102,7 @@ impl HalfConnection {
         self.vantages = Some(vantages);
         // A first packet with another TTL may have been injected on the way.
         observed.timed &= was_timing || self.ttl != segment.ttl || observed.moved;
-        (observed, counted)
+        (observed, counted, entry.filter(|_| !is_duplicate))
     }
 
     fn observe_in_vantage(
@@ -381,7 +386,7 @@ impl HalfConnection {
         if sighting.is_newest() {
             vantage.pending_copies = 0;
         } else if joins {
-            vantage.pending_copies = u32::MAX;
+            vantage.pending_copies = ALL_COPIES;
         }
         let data = if fills_in_order { DataOrder::InOrder } else { DataOrder::of(&coverage) };
         // A first packet with another TTL may have been injected on the way.
@@ -409,6 +414,11 @@ impl HalfConnection {
         let has_newest_headers = self.has_older_timestamp_than(segment)
             || vantages.active().all(|other| sighting.fingerprint.is_numbered_after(other.fingerprint));
 
+        // The compact state has matched the SYNs at both sides of a router, and kept no vantage for the second.
+        let is_second_side =
+            sighting.joins && matches!(&vantages.list[..], [one, other] if one.tap == other.tap);
+        let has_shown_syns = is_second_side && self.has(SeenFlags::ANY_SYN) && !segment.flags.any(Flags::SYN);
+        let shown_syns = if has_shown_syns && vantages.copies > 0 { context.syn_repeats + 1 } else { 0 };
         let inherited =
             predecessor.map(|at| (vantages.list[at].stream.clone(), vantages.list[at].pending_copies));
         let vantage = &mut vantages.list[sighting.at];
@@ -422,8 +432,8 @@ impl HalfConnection {
             vantage.stream.edit_counters(|counters| {
                 *counters = if from_start { SequenceCounters::default() } else { self.stream.counters() }
             });
-            vantage.pending_copies =
-                u32::try_from(self.sightings.wrapping_sub(vantages.copies)).unwrap_or(u32::MAX);
+            let earlier = self.sightings.wrapping_sub(vantages.copies).min(ALL_COPIES.into()) as u32;
+            vantage.pending_copies = earlier.saturating_sub(shown_syns);
         }
         if !vantage.has_position && !segment.flags.any(Flags::RST) {
             // What was sent before the route came here did not go missing on the way to it.
@@ -503,12 +513,16 @@ impl HalfConnection {
         }
         new_bytes =
             new_bytes.saturating_add((self.stream.counters().repeated_bytes - before.repeated_bytes) as u32);
+        let pending = vantages.list[sighting.at].pending_copies;
+        let copies = pending.min((!is_new && !is_credited).into());
+        let pending = match sighting.is_newest() && !own.jumped && !sighting.is_renumbered && pending > 0 {
+            // It has passed the packets that it awaited, but for retransmissions that were sent later.
+            true => (pending - copies).min(vantages.resent_after(sighting, &self.stream)),
+            false => pending - copies,
+        };
         let vantage = &mut vantages.list[sighting.at];
-        let copies = vantage.pending_copies.min((!is_new && !is_credited).into());
-        vantage.settle(copies, sighting.is_newest() && !own.jumped && !sighting.is_renumbered);
         // It has lost the original that it awaited.
-        vantage.pending_copies =
-            vantage.pending_copies.saturating_sub((is_resend && own.repeated == 0 && !is_new).into());
+        vantage.pending_copies = pending.saturating_sub((is_resend && own.repeated == 0 && !is_new).into());
         if segment.flags.any(Flags::RST) && copies > 0 {
             new_bytes = 0;
         }

@@ -322,7 +322,10 @@ impl Vantages {
     /// Positive if `own` is upstream of `other`. Any one sign can mislead, so two outweigh the third: a middlebox may
     /// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
     pub(super) fn upstream_votes(&self, own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
-        let by_time = order_by_time(own, other, peer);
+        let by_time = match order_by_time(own, other, peer) {
+            0 => 0,
+            order => peer.and_then(|peer| self.order_by_bare_handshake(own, other, peer)).unwrap_or(order),
+        };
         let by_ttl = self.order_by_ttl(own, other);
         let shown = |vantage: &Vantage| (vantage.repeats(), !vantage.is_cut_off());
         let by_loss = shown(own).cmp(&shown(other)) as i32;
@@ -334,6 +337,21 @@ impl Vantages {
             && RoundTrip::between(own, other, peer).is_some_and(|trip| !trip.is_firm());
         let by_time = if is_jitter { 0 } else { by_time };
         6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
+    }
+
+    /// The order in which the first packets passed two taps, if their answers passed them the other way round, and the TTLs of
+    /// one direction agree. An optimiser's early ACKs look just like the receiver's if they are bare, so they must not overturn it.
+    fn order_by_bare_handshake(&self, own: &Vantage, other: &Vantage, peer: &Vantages) -> Option<i32> {
+        if !(own.has_bare_headers() || peer.active().any(Vantage::has_bare_headers)) {
+            return None;
+        }
+        let order_in = |all: &Vantages| {
+            let find = |tap| all.list.iter().enumerate().rfind(|(_, vantage)| vantage.tap == tap);
+            let ((at, own), (other_at, other)) = (find(own.tap)?, find(other.tap)?);
+            (!all.has_latecomers()).then(|| (other_at.cmp(&at) as i32, all.order_by_ttl(own, other)))
+        };
+        let ((out, out_by_ttl), (back, back_by_ttl)) = (order_in(self)?, order_in(peer)?);
+        (out == -back && (out == out_by_ttl || back == back_by_ttl)).then_some(out)
     }
 
     /// 1 if `own` has the higher TTL, -1 if `other` has, and 0 if they are equal or unknown.

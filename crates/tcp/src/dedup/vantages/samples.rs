@@ -53,7 +53,7 @@ impl Vantages {
             && sender.stream.counters().maybe_twice == 0
     }
 
-    fn shows_part(&self, at: usize, union: &Stream) -> bool {
+    pub(super) fn shows_part(&self, at: usize, union: &Stream) -> bool {
         self.skippers.contains(at)
             || self.list[at].lacks(union) > u64::from(union.next - union.start) / PARTIAL_SHARE
     }

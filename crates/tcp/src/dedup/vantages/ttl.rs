@@ -105,7 +105,9 @@ impl Vantages {
         let is_other_route =
             (segment.ttl > own.ttl && is_settled(segment, context)) || self.had_ttl(own.tap, segment.ttl);
         // Where a tap is known to show each packet twice, only the headers are believed.
-        let is_only_one = self.active().filter(|other| other.tap == own.tap).count() == 1;
+        // The handshake can have shown that before its second side has a vantage.
+        let is_only_one = self.active().filter(|other| other.tap == own.tap).count() == 1
+            && !(self.list.len() == 1 && self.series_score.is_proof());
         is_beyond || latest.is_older_than(segment) || (is_only_one && (seems_sent_anew || is_other_route))
     }
 }

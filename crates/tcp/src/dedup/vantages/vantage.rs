@@ -46,6 +46,11 @@ impl Vantage {
         self.has_ack.then_some(self.ack)
     }
 
+    /// Whether it shows neither IP IDs nor timestamps.
+    pub(super) fn has_bare_headers(&self) -> bool {
+        self.fingerprint.ip_id == 0 && self.ts_val.0 == 0
+    }
+
     #[inline(always)]
     pub(super) fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
         (self.fingerprint, self.since, self.missed) = (fingerprint, segment.short_time(), 0);
@@ -66,13 +71,6 @@ impl Vantage {
     #[inline(always)]
     pub(super) fn expects_copy(&self, is_new: bool) -> bool {
         !is_new && self.pending_copies > 0
-    }
-
-    /// Updates `pending_copies` after a sighting with so many `copies`. If the vantage has `passed` the
-    /// pending packets without seeing them, they will never come.
-    #[inline(always)]
-    pub(super) fn settle(&mut self, copies: u32, passed: bool) {
-        self.pending_copies = (self.pending_copies - copies) * u32::from(!passed);
     }
 
     /// Whether it should by now have shown a packet that another vantage did.

@@ -8,7 +8,7 @@ use super::{Cut, LEAST_PART_BYTES, Recut};
 use crate::connection::{HalfConnection, Payloads};
 use crate::seq::{SegmentExt, Timestamp};
 use crate::sequence::rests::{fills_ipv6_frame, options_bytes};
-use crate::sequence::{MAX_UNMERGED_BYTES, Mss};
+use crate::sequence::{MAX_UNMERGED_BYTES, Mss, SegmentSize};
 
 /// So many counts of segments are tried for a range.
 const MOST_TRIES: usize = 8;
@@ -44,6 +44,20 @@ impl HalfConnection {
         Cut::Part
     }
 
+    /// If a tap has merged parts that another has shown singly, their size, and how many of them are rests.
+    #[inline]
+    pub fn merged_parts(&self, frame: &Segment) -> Option<(SegmentSize, u32)> {
+        let recut = self.stream.loss.boxed()?.recut.filter(|own| own.covers(frame.seq()))?;
+        let (part, start) = (u32::from(recut.part).max(1), frame.seq() - recut.start);
+        let is_rest = |&offset: &u32| {
+            let own = Segment { seq: (frame.seq() + offset).0, len: part.min(frame.len - offset), ..*frame };
+            recut.place(&own, start.wrapping_add(offset)) == Cut::Rest
+        };
+        let rests = || (0..frame.len).step_by(part as usize).filter(is_rest).count() as u32;
+        (frame.len > recut.whole.into() && self.vantages.is_some())
+            .then(|| (SegmentSize::Known(part), rests()))
+    }
+
     /// `None` unless the segment is one of the flight's parts.
     fn place_in(&mut self, mut recut: Recut, tap: TapId, segment: &Segment) -> Option<Cut> {
         let (seq, part) = (segment.seq(), u32::from(recut.part));
@@ -52,6 +66,11 @@ impl HalfConnection {
         }
         let first =
             self.stream.loss.runs().fold(seq, |first, run| run.leads_to(first, part).unwrap_or(first));
+        // Another tap may have shown the earlier parts first, in one frame. They begin with the flight or with its packet.
+        let offsets = [seq - recut.start, (seq - recut.start) % u32::from(recut.whole).max(1)];
+        let follows_frame = first == seq && self.vantages.is_some() && self.stream.has_resent_byte(seq - 1);
+        let offset = offsets.into_iter().find(|own| follows_frame && own.is_multiple_of(part));
+        let first = first - offset.unwrap_or(0);
         // A short part follows full ones, and ends a message or one of the first packets.
         let ends_packet = (segment.end() - first).is_multiple_of(recut.whole.into());
         if segment.len < part

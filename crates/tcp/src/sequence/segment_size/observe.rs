@@ -39,10 +39,16 @@ impl FullState {
         // The MSS is rounded up, and includes the options.
         let is_full =
             |bytes| (mss.saturating_sub(2 * u32::from(Mss::UNIT)).max(LEAST_BYTES)..mss).contains(&bytes);
+        // Then those are the full ones, and the longest so far was not.
+        let fills_longer =
+            |count: u32| segment.len.is_multiple_of(4 * count) && segment.len / count > longest;
         match mss {
             0 if segment.len <= MAX_UNMERGED_BYTES || has_handshake() => SegmentSize::Whole,
             0 => SegmentSize::inferred(segment.len, payloads),
-            _ if segment.len > mss && is_full(longest) && segment.len.is_multiple_of(longest) => {
+            _ if segment.len > mss
+                && is_full(longest)
+                && (segment.len.is_multiple_of(longest) || !fills_longer(segment.len.div_ceil(mss))) =>
+            {
                 SegmentSize::Known(longest)
             }
             _ => SegmentSize::Known(mss),

@@ -11,10 +11,12 @@
 //! A ledger corrects the record, and no other rule reads it. It gives up where a device between the taps merges packets or
 //! rewrites their headers.
 
+mod census;
 mod entry;
 mod lane;
 mod observe;
 mod recount;
+mod sampled;
 mod verdict;
 mod volume;
 
@@ -22,6 +24,7 @@ use bitflags::bitflags;
 use crosstap_packet::TapId;
 use crosstap_timing::ShortMicros;
 
+pub(super) use self::census::CensusEntry;
 use self::entry::{Entries, Entry, Headers};
 use self::lane::{Debt, Lane};
 pub(super) use self::recount::Recount;
@@ -128,6 +131,10 @@ struct Showing {
     /// A retransmission of its bytes has been counted.
     was_resent: bool,
     is_asked_for: bool,
+    /// A tap may have shown its bytes in a merged frame, which has an older IP ID.
+    may_be_part: bool,
+    /// Other ACKs of a recovery have its numbers, and other blocks.
+    has_sack: bool,
     ids_count: bool,
 }
 
@@ -246,10 +253,13 @@ impl Ledger {
         if is_old {
             return volume - self.recall(at, showing, advances);
         }
-        if advances && (likeness == Likeness::SameNumbers || (is_repeat && headers.len > 0)) {
+        if advances
+            && ((likeness == Likeness::SameNumbers && !showing.has_sack) || (is_repeat && headers.len > 0))
+        {
             self.lanes[at].misfits = self.lanes[at].misfits.saturating_add(1);
             // No lane lacks the original, so this is no retransmission of it.
-            self.note(Findings::VOID, headers.len > 0 && self.lanes.iter().all(Lane::is_gapless));
+            let is_no_resend = showing.may_be_part || self.lanes.iter().all(Lane::is_gapless);
+            self.note(Findings::VOID, headers.len > 0 && is_no_resend);
         }
         if is_resent_here { showing.guess } else { volume }
     }

@@ -1,11 +1,11 @@
 //! Opens and closes a direction's ledger, and shows it the sightings.
 
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::{Flags, Marks, Segment};
 use crosstap_timing::ShortMicros;
 
 use super::entry::Headers;
 use super::verdict::{Correction, SeriesEvidence};
-use super::{Debt, Findings, Lane, Ledger, MAX_LANES, Recount, Showing, Volume};
+use super::{Debt, Findings, Lane, Ledger, MAX_LANES, Showing, Volume};
 use crate::Sighting;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::Fingerprint;
@@ -30,7 +30,7 @@ impl Vantages {
     }
 
     #[inline(always)]
-    fn ledger(&self) -> Option<&Ledger> {
+    pub(super) fn ledger(&self) -> Option<&Ledger> {
         self.recount.as_ref()?.open.as_deref()
     }
 
@@ -71,7 +71,7 @@ impl Vantages {
     }
 
     /// What they have counted, with a `segment` that the `sender` has yet to add to its sightings.
-    fn counted(&self, sender: &HalfConnection, segment: Option<&Segment>) -> Volume {
+    pub(super) fn counted(&self, sender: &HalfConnection, segment: Option<&Segment>) -> Volume {
         let (packets, bytes) = segment.map_or((0, 0), |own| (1, own.len.into()));
         let counters = sender.stream.counters();
         let (copies, copied_bytes) = counters.old.add_to(self.copies, self.copied_bytes);
@@ -117,6 +117,8 @@ impl Vantages {
             ledger.note(Findings::FILLS, may_lack_lane && stream.counters().retransmissions_into_holes() > 0);
             self.recount.get_or_insert_default().open = Some(ledger);
         }
+        let is_late = !is_active && self.is_late(sender, segment, context);
+        self.recount.iter_mut().filter(|_| is_late).for_each(|recount| recount.latecomers.insert(at));
         // A route that has become longer or shorter is still one lane.
         let is_rerouted = has_other_ttl && is_active && !is_alone && !is_two_sided;
         if let Some(ledger) = self.ledger_mut().filter(|_| is_rerouted) {
@@ -230,6 +232,8 @@ impl Vantages {
             fills_own_hole,
             was_resent: context.was_resent,
             is_asked_for: context.peer_repeats_ack,
+            has_sack: segment.marks.any(Marks::SACK),
+            may_be_part: context.has_long_frames,
             ids_count: !sender.traits.ids_may_be_random(),
         };
         let lane = ledger.lane(tap, segment.ttl);
@@ -272,10 +276,11 @@ impl Vantages {
             }
         }
         recount.correction = recount.correction + correction.unwrap_or_default();
+        recount.surplus_in_series = recount.surplus_in_series + ledger.surplus_in_series();
         recount.is_in_doubt |= difference.is_some() && ledger.doubts_packets(evidence);
         recount.was_in_series |= is_alone && ledger.shows_series();
         recount.open = None;
-        self.recount.take_if(|recount| **recount == Recount::default());
+        self.recount.take_if(|recount| recount.is_empty());
     }
 }
 

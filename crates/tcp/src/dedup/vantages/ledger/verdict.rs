@@ -58,6 +58,14 @@ impl Ledger {
         self.difference(evidence).filter(|_| !self.has(Findings::BARE))
     }
 
+    /// What the vantages have counted too much, if all that looks like a copy is one.
+    pub(super) fn surplus_in_series(&self) -> Volume {
+        match self.has(Findings::VOID) {
+            true => Volume::NONE,
+            false => self.surplus + self.alike + self.recalled + self.recalled_if_unmoved,
+        }
+    }
+
     /// Whether it counts other packets than the vantages, but by headers that are too bare to decide.
     pub(super) fn doubts_packets(&self, evidence: SeriesEvidence) -> bool {
         if !self.has(Findings::BARE) || self.has_loop_or_reroute() {
@@ -108,7 +116,9 @@ impl Ledger {
             false => (shares_out && !has_alike).then_some(Volume::NONE)?,
         };
         // Among parallel lanes alone, and beside a sampled mirror, the vantages have rules for the retransmissions.
-        let knows_repeats = (has_moved || self.lanes.len() >= LEAST_LAYERED)
+        let knows_repeats = (has_moved
+            || self.lanes.len() >= LEAST_LAYERED
+            || (self.has_two_sided_tap() && self.lanes.len() > 2 && !self.has_loop_or_reroute()))
             && (shows_series || self.lanes.iter().any(|lane| lane.is_proven))
             && !self.has(Findings::ODD_REPEATS);
         let mut surplus = self.surplus + copies;
@@ -155,7 +165,9 @@ impl Ledger {
     fn has_loop_or_reroute(&self) -> bool {
         let is_odd = |own: &Lane| {
             let at_tap = || self.lanes.iter().filter(|other| other.tap == own.tap);
-            let is_steady = |lane: &&Lane| lane.is_proven || lane.segments >= LEAST_RUN;
+            let is_steady = |lane: &&Lane| {
+                lane.is_proven || lane.segments >= LEAST_RUN || lane.matched >= LEAST_BARE_MATCHES
+            };
             let next_ttl = at_tap().map(|other| other.ttl).filter(|&ttl| ttl < own.ttl).max();
             next_ttl.is_some_and(|ttl| own.ttl - ttl > 1 || at_tap().filter(is_steady).count() < 2)
         };

@@ -17,6 +17,10 @@ stored_struct!(Volume { packets, bytes, repeats });
 impl Volume {
     pub(super) const NONE: Volume = Volume { packets: 0, bytes: 0, repeats: 0 };
 
+    pub(super) fn of(packets: u64, bytes: u64) -> Volume {
+        Volume { packets: packets.cast_signed(), bytes: bytes.cast_signed(), repeats: 0 }
+    }
+
     pub(super) fn at_most(self, other: Volume) -> Volume {
         self.zip(other, i64::min)
     }

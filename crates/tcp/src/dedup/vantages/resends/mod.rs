@@ -96,6 +96,22 @@ impl Resends {
         unmatched != segment.seq()
     }
 
+    /// How many were sent after a `segment` of vantage `at`, which has yet to show them. With equal stamps, only those count
+    /// that a vantage has shown which `is_sampled`.
+    pub(super) fn sent_after(
+        &self,
+        segment: &Segment,
+        at: usize,
+        is_sampled: impl Fn(VantageSet) -> bool,
+    ) -> u32 {
+        let is_later = |own: &&Resend| match own.stamp.wrapping_sub(stamp(segment)).cast_signed() {
+            0 => is_sampled(own.shown_by),
+            lead => lead > 0,
+        };
+        let is_awaited = |own: &&Resend| !own.shown_by.contains(at) && !own.credited.contains(at);
+        self.open.iter().filter(is_awaited).filter(is_later).count() as u32
+    }
+
     /// Whether a vantage with a slow clock may yet show the original of what it is credited with. Only the general path looks for that.
     #[inline]
     pub(super) fn awaits_original(&self, list: &[Vantage]) -> bool {

@@ -10,7 +10,9 @@ use crate::dedup::vantages::set::VantageSet;
 use crate::dedup::vantages::sighting::PlacedSighting;
 use crate::dedup::vantages::vantage::Vantage;
 use crate::seq::SegmentExt;
-use crate::sequence::{LONG_HOLD, MAX_UNMERGED_BYTES, SegmentContext, SeqCoverage, SequenceCounters, TICK};
+use crate::sequence::{
+    LONG_HOLD, MAX_UNMERGED_BYTES, SegmentContext, SeqCoverage, SequenceCounters, Stream, TICK,
+};
 
 impl HalfConnection {
     /// Whether a segment that continues its own vantage's stream is no copy, but a retransmission that the others have not
@@ -95,6 +97,16 @@ impl Vantages {
         self.resends
             .as_mut()
             .is_some_and(|resends| resends.find_original(&mut self.list, sighting.at, sighting.segment))
+    }
+
+    /// How many retransmissions another vantage has shown that were sent after a sighting.
+    #[cold]
+    pub(in crate::dedup::vantages) fn resent_after(&self, sighting: &PlacedSighting, union: &Stream) -> u32 {
+        let is_sampled =
+            |set: VantageSet| (0..self.list.len()).all(|at| !set.contains(at) || self.shows_part(at, union));
+        self.resends
+            .as_ref()
+            .map_or(0, |resends| resends.sent_after(sighting.segment, sighting.at, is_sampled))
     }
 
     /// Whether each packet passes all the vantages once.
