@@ -55,7 +55,7 @@ impl World<'_> {
         let clock = self.capture_clock(tap);
         let is_late =
             self.scenario.has_fault(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
-        if live && is_late && self.scenario.wrong_clock.is_none() {
+        if live && is_late && !self.scenario.captures_frames() {
             next_batch = batches.partition_point(|batch| batch.from < clock).max(1);
             // As on an interface, the earlier steps are sealed at once, and the one in which it starts at that one's end.
             if takes_over {
@@ -76,7 +76,7 @@ impl World<'_> {
             started: self.now,
             buffer: Some(buffer),
             next_batch,
-            clocks: self.agent_clocks(tap),
+            capture: self.agent_capture(tap),
             finished: false,
             narrow_until: SteadyTime::ZERO,
             narrow_to: None,
@@ -140,7 +140,7 @@ impl World<'_> {
         if self.agents[index].buffer.is_none() || self.now < self.agents[index].stalled_until {
             return;
         }
-        if self.scenario.wrong_clock.is_some() {
+        if self.scenario.captures_frames() {
             self.capture_by_own_clock(index)
         } else {
             self.capture(index)
@@ -192,7 +192,10 @@ impl World<'_> {
         let ((batches, has_ended), now) = (self.capture_frames(index), self.now);
         let true_time = self.capture_time(self.now);
         let agent = &mut self.agents[index];
-        let held = batches.iter().filter(|batch| !batch.lossy && batch.to + QUANTUM < true_time);
+        // A batch that waits for its capture's counters may become a gap meanwhile.
+        let may_wait = !self.scenario.captures.is_empty();
+        let held =
+            batches.iter().filter(|batch| (!batch.lossy || may_wait) && batch.to + QUANTUM < true_time);
         agent.held.extend(held.map(|batch| (batch.from..batch.to, true_time)));
         let buffer = agent.buffer.as_mut().expect("it is running");
         agent.pushed.extend(batches.iter().cloned());
@@ -266,10 +269,10 @@ impl World<'_> {
         {
             connection.heard = current_time;
             if let ToTap::Clocks(clocks) = &message
-                && self.scenario.wrong_clock.is_some()
+                && self.scenario.captures_frames()
             {
                 let (transit, now) = (self.network.delay(node, tap) + 2 * QUANTUM, self.read_clocks(tap));
-                self.agents[index].clocks.cluster.handle_clocks(slot, clocks, transit, now);
+                self.agents[index].capture.cluster.handle_clocks(slot, clocks, transit, now);
             }
             buffer.handle_message(slot, message, self.now);
         }
@@ -285,7 +288,7 @@ impl World<'_> {
             && let Some(mut message) = buffer.poll_transmit(slot, self.now)
         {
             let now = self.read_clocks(tap);
-            self.agents[index].clocks.cluster.stamp(&mut message, || now);
+            self.agents[index].capture.cluster.stamp(&mut message, || now);
             self.figures.tap_messages += 1;
             connection.to_node.push_back((current_time + self.network.delay(tap, node), message));
         }

@@ -51,7 +51,8 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
     world.paused_shards_acknowledge_nothing()?;
     let reference = Reference::new(world, world.schedule_of_timeouts());
     whole_records_are_right(world, &reference, &exported)?;
-    if world.scenario.wrong_clock.is_some() {
+    if world.scenario.captures_frames() {
+        world.captures_mark_their_losses()?;
         world.only_wrong_clocks_cost_packets()?;
     } else {
         partial_records_have_a_cause(world, &exported)?;

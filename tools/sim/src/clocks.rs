@@ -1,17 +1,13 @@
-//! Each host's clock, a capture that stamps its frames by one, and the checks that a wrong clock does no harm.
+//! Each host's clock, and the checks that a wrong clock does no harm.
 
-use crosstap_feed::{LiveFeed, LiveOutput, LiveSettings, Round};
-use crosstap_packet::Frame;
 use crosstap_protocol::clock::{ClockId, ClusterClock, Now};
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_slice::{Batch, Sharding};
 use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};
 
 use crate::Violation;
 use crate::network::Party;
-use crate::parts::agent::AgentClocks;
+use crate::parts::agent::AgentCapture;
 use crate::time::TRAFFIC_STARTS;
-use crate::workload::HASH_KEY;
 use crate::world::World;
 
 /// A tap is declared from up to 5 s ahead, and the cluster's time may go there.
@@ -29,7 +25,7 @@ impl World<'_> {
         }
     }
 
-    fn error(&self, party: Party, at: SteadyTime) -> SignedMicros {
+    pub fn error(&self, party: Party, at: SteadyTime) -> SignedMicros {
         let wrong = self.scenario.wrong_clock.as_ref().filter(|wrong| wrong.host == self.host_of(party));
         wrong.filter(|wrong| wrong.span.contains(&at)).map_or(SignedMicros::ZERO, |wrong| wrong.error)
     }
@@ -49,9 +45,9 @@ impl World<'_> {
         ClockId { host: self.host_of(party) as u64, process: self.now.as_micros() << 16 | number as u64 }
     }
 
-    pub fn agent_clocks(&self, tap: usize) -> AgentClocks {
+    pub fn agent_capture(&self, tap: usize) -> AgentCapture {
         let (party, began) = (Party::Tap(tap), self.capture_time(self.now));
-        AgentClocks {
+        AgentCapture {
             cluster: ClusterClock::new(
                 self.clock_id(party),
                 self.scenario.rules.max_skew,
@@ -61,43 +57,12 @@ impl World<'_> {
             began,
             next_frame: self.workload.frames[tap].partition_point(|frame| frame.time < began),
             dropped: None,
+            pipe: None,
+            lost: Vec::new(),
+            untold: Vec::new(),
+            last_fault: None,
+            statistics_at: SteadyTime::ZERO,
         }
-    }
-
-    /// Does what a live agent does with an interface. Returns the batches, and whether the traffic has ended.
-    pub fn capture_frames(&mut self, index: usize) -> (Vec<Batch>, bool) {
-        let (tap, layout, workload) = (self.agents[index].tap, self.scenario.layout, self.workload);
-        let (now, true_time) = (self.read_clocks(Party::Tap(tap)), self.capture_time(self.now));
-        let stamp = |time: CaptureTime| {
-            time.saturating_add_signed(self.error(Party::Tap(tap), self.now - (true_time - time)))
-        };
-        let clocks = &self.agents[index].clocks;
-        let due = workload.frames[tap][clocks.next_frame..].iter().take_while(|frame| frame.time < true_time);
-        let due: Vec<_> = due.map(|frame| Frame { time: stamp(frame.time), ..frame.borrow() }).collect();
-        let began = stamp(clocks.began);
-
-        let clocks = &mut self.agents[index].clocks;
-        let Some(reading) = clocks.cluster.read(now) else { return (Vec::new(), false) };
-        let feed = clocks.feed.get_or_insert_with(|| {
-            let sharding = Sharding::new(HASH_KEY, layout.shards);
-            LiveFeed::new(
-                LiveSettings::new(sharding, layout.step, self.scenario.rules.max_skew),
-                reading,
-                began,
-            )
-        });
-        feed.handle_clocks(reading);
-        feed.handle_round(Round {
-            reached: Some(now.wall.as_capture()),
-            ..Round::plain(due.iter().copied())
-        });
-        clocks.next_frame += due.len();
-        if feed.clock.skew().is_some() {
-            clocks.dropped = Some(self.now);
-        }
-        let has_ended = true_time >= workload.end;
-        let output = if has_ended { Some(feed.close()) } else { feed.poll_output(u64::MAX) };
-        (output.map_or(Vec::new(), |LiveOutput { batches, .. }| batches), has_ended)
     }
 
     /// Neither the committed position nor the time that it may go to without a tap is in the future.
@@ -130,7 +95,7 @@ impl World<'_> {
                 (false, _) if self.scenario.misleads_a_tap() => SteadyTime::MAX,
                 (false, _) => wrong.span.end.saturating_add(SECOND).max(ALL_HEARD),
             };
-            if let Some(at) = agent.clocks.dropped.filter(|&at| at > excused) {
+            if let Some(at) = agent.capture.dropped.filter(|&at| at > excused) {
                 return Err(Violation::NeedlesslyLost(format!(
                     "tap {} dropped at {} us",
                     agent.tap,

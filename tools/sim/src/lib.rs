@@ -7,6 +7,7 @@ mod agent;
 #[cfg(test)]
 mod backlog;
 mod boot;
+mod capture;
 #[cfg(test)]
 mod chains;
 mod check;
@@ -63,7 +64,7 @@ mod world;
 
 pub use recovery::Trial;
 pub use scenario::{
-    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
+    FIRST_CAPTURES_SEED, FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
     FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario,
 };
 pub use violation::Violation;

@@ -33,7 +33,7 @@ pub fn check(
     }
     let mut differences =
         summaries.differences_from_records(records.iter().copied(), &world.workload.labels());
-    if world.scenario.wrong_clock.is_none() {
+    if !world.scenario.captures_frames() {
         world.figures.is_whole =
             is_whole(world, records) && !reference.ends_in_the_past && reference.undecided.is_empty();
         let mut gaps: Vec<_> = possible_gaps(world).into_iter().map(|gap| gap.span).collect();

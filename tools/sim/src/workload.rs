@@ -17,7 +17,7 @@ pub struct Workload {
     pub tap_names: Vec<String>,
     /// By tap. Every step has its batch, as from a live tap.
     pub batches: Vec<Vec<Batch>>,
-    /// By tap. They are kept only if a clock is wrong, and agents have to make their own batches.
+    /// By tap. They are kept only if agents make their own batches.
     pub frames: Vec<Vec<OwnedFrame>>,
 }
 
@@ -41,7 +41,7 @@ impl Workload {
         let batches: Vec<_> =
             (0..scenario.taps).map(|tap| batch(scenario, &profile, &traffic, tap)).collect();
         let frames = (0..scenario.taps)
-            .map(|tap| scenario.wrong_clock.as_ref().map_or(Vec::new(), |_| frames(&traffic, tap)));
+            .map(|tap| if scenario.captures_frames() { frames(&traffic, tap) } else { Vec::new() });
         let (start, end) = (profile.start(), profile.end());
         Workload { start, end, tap_names: traffic.tap_names(), batches, frames: frames.collect(), traffic }
     }

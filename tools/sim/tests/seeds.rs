@@ -1,5 +1,5 @@
 use crosstap_sim::{
-    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
+    FIRST_CAPTURES_SEED, FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
     FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, run,
 };
 use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros, SECOND};
@@ -59,6 +59,11 @@ fn the_promises_hold_while_taps_are_silent_for_long() {
 #[test]
 fn one_wrong_clock_costs_only_its_own_taps_packets() {
     check(FIRST_CLOCKS_SEED..FIRST_CLOCKS_SEED + 120);
+}
+
+#[test]
+fn every_frame_that_a_ring_or_a_pipe_loses_lies_in_a_gap() {
+    check(FIRST_CAPTURES_SEED..FIRST_CAPTURES_SEED + 60);
 }
 
 #[test]

@@ -194,7 +194,7 @@ impl PipeRounds {
     }
 
     /// No frame will vouch for what has yet to leave.
-    pub fn close(mut self, live: &mut LiveFeed) {
+    pub fn close(&mut self, live: &mut LiveFeed) {
         self.release_merged(live, CaptureTime::MAX);
         live.handle_round(Round::losing(Loss::Before(CaptureTime::ZERO)));
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_cluster::node::LinkId;
-use crosstap_feed::LiveFeed;
+use crosstap_feed::{LiveFeed, PipeRounds};
 use crosstap_protocol::clock::ClusterClock;
 use crosstap_protocol::messages::{ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
@@ -12,6 +12,7 @@ use crosstap_slice::Batch;
 use crosstap_timing::{CaptureTime, SteadyTime};
 
 use crate::parts::event::ProcessId;
+use crate::scenario::CaptureFault;
 
 pub struct Agent {
     pub tap: usize,
@@ -20,7 +21,7 @@ pub struct Agent {
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.
     pub next_batch: usize,
-    pub clocks: AgentClocks,
+    pub capture: AgentCapture,
     pub finished: bool,
     pub narrow_until: SteadyTime,
     /// If set, only its link to this node is narrow.
@@ -68,8 +69,8 @@ pub struct Connection {
     pub to_tap: VecDeque<(SteadyTime, ToTap)>,
 }
 
-/// An agent's clocks. Its frames pass a feed only in scenarios with a wrong clock.
-pub struct AgentClocks {
+/// An agent's clocks, and its capture if the scenario has one.
+pub struct AgentCapture {
     pub cluster: ClusterClock,
     pub feed: Option<LiveFeed>,
     /// The true time from which the agent has frames, and the index of the next.
@@ -77,4 +78,10 @@ pub struct AgentClocks {
     pub next_frame: usize,
     /// When the feed last dropped a packet.
     pub dropped: Option<SteadyTime>,
+    pub pipe: Option<PipeRounds>,
+    /// The true times of the frames that it has lost, and of those that its counter has yet to tell of.
+    pub lost: Vec<CaptureTime>,
+    pub untold: Vec<CaptureTime>,
+    pub last_fault: Option<CaptureFault>,
+    pub statistics_at: SteadyTime,
 }

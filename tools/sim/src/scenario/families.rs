@@ -1,8 +1,9 @@
 //! Which family a seed belongs to.
 
 use super::{
-    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
-    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, clocks, operations, settings, succession, waiting,
+    FIRST_CAPTURES_SEED, FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
+    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, captures, clocks, operations, settings, succession,
+    waiting,
 };
 
 impl Scenario {
@@ -18,7 +19,8 @@ impl Scenario {
             FIRST_WAITING_SEED..FIRST_CLOCKS_SEED => waiting::scenario(seed),
             FIRST_CLOCKS_SEED..FIRST_SETTINGS_SEED => clocks::scenario(seed),
             FIRST_DEFAULTS_SEED..FIRST_SUCCESSION_SEED => waiting::with_defaults(seed),
-            FIRST_SUCCESSION_SEED.. => succession::scenario(seed),
+            FIRST_SUCCESSION_SEED..FIRST_CAPTURES_SEED => succession::scenario(seed),
+            FIRST_CAPTURES_SEED.. => captures::scenario(seed),
             _ if seed.is_multiple_of(4) => settings::scenario(waiting::scenario(seed)),
             _ => settings::scenario(Scenario::ordinary(seed)),
         }

@@ -1,5 +1,6 @@
 //! What a seed decides: a cluster, its traffic, and what goes wrong when.
 
+mod captures;
 mod clocks;
 mod families;
 mod operations;
@@ -7,6 +8,7 @@ mod settings;
 mod succession;
 mod waiting;
 
+pub use captures::{Capture, CaptureFault, CaptureWay};
 pub use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_protocol::admin::SettingsChange;
@@ -29,6 +31,8 @@ pub const FIRST_SETTINGS_SEED: u64 = 4_000_000;
 pub const FIRST_DEFAULTS_SEED: u64 = 5_000_000;
 /// Seeds from this one on have faults in quick succession, and slow disks and processors by degrees.
 pub const FIRST_SUCCESSION_SEED: u64 = 6_000_000;
+/// Seeds from this one on have faults of the taps' rings and pipes.
+pub const FIRST_CAPTURES_SEED: u64 = 7_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -62,6 +66,8 @@ pub struct Scenario {
     /// Whether taps may be added, retired or cut short.
     pub taps_change: bool,
     pub wrong_clock: Option<WrongClock>,
+    /// By tap. Without one, it has a sound ring or ready batches.
+    pub captures: Vec<Capture>,
     /// Whether TCP sends again what a short cut drops of a store. If not, the link is dead from then on and its sender
     /// is not told, as when a firewall has lost its state.
     pub stores_outlast_cuts: bool,
@@ -306,6 +312,7 @@ impl Scenario {
             changes: Vec::new(),
             taps_change: seed >= FIRST_OPERATIONS_SEED,
             wrong_clock: None,
+            captures: Vec::new(),
             stores_outlast_cuts: false,
             copies: 2,
         }
