@@ -58,6 +58,9 @@ That rule needs connections that the tap shows both ways, and judged the tap as 
 A fixed share cannot judge a part, since one mirror in ten is less than the connections that always lack a direction. A side that loses only acknowledgements leaves no bytes missing, so a sender that goes on unanswered counts too.
 The connections from before are gone when a shard moves, so the shard's own gap carries the finding, and a new agent inherits the lost parts.
 
+The count comes 3 to 8 s after the loss. In `analyze`, a SYN that was retried after 16 s closed in that time, with no mark for its lost try. A late gap would have left the tap out of two minutes of every report, and printed records
+have no reader to join it. So `analyze` keeps back its records for 6 s or until the count.
+
 ## Cost
 `tap_speed` on an AMD EPYC with no steal time, three alternating runs each of a2bd5dce and 0f944a8d. Medians and worst runs, in ns a packet:
 

@@ -17,6 +17,7 @@ mod shard;
 mod spools;
 mod steps;
 mod tap;
+mod undecided;
 
 use std::ops::Range;
 use std::sync::Arc;

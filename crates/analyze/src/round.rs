@@ -28,6 +28,8 @@ pub struct Round {
     pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// The gaps of one direction.
     pub lost_directions: Vec<(TapId, Range<CaptureTime>)>,
+    /// A later round may have such a gap from this time on.
+    pub undecided_from: CaptureTime,
     /// See [`Batch::tunnels`](crosstap_slice::Batch::tunnels).
     pub tunnels: Vec<Range<CaptureTime>>,
     pub clock_moves: Vec<(TapId, ClockMove)>,
@@ -83,6 +85,8 @@ impl Round {
             round.gaps.extend(tap.inlet.feed.gaps.take_gaps().iter().map(|gap| (id, gap)));
         }
         round.lost_directions = lost_directions.gaps(0, horizon);
+        round.undecided_from =
+            if round.is_last { CaptureTime::MAX } else { lost_directions.undecided_from(horizon) };
         portions.sort_by_key(|&(step, ..)| step);
         let mut latest = None;
         for (step, id, portion) in portions {

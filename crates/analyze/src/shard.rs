@@ -8,6 +8,7 @@ use crosstap_timing::CaptureTime;
 use crate::block::SHARDS;
 use crate::portion::SortRoom;
 use crate::round::Round;
+use crate::undecided::Undecided;
 
 /// A thread's working memory.
 #[derive(Default)]
@@ -19,13 +20,15 @@ pub struct ThreadScratch {
 pub struct ShardTracker {
     index: usize,
     tracker: Tracker,
+    undecided: Undecided,
 }
 
 impl ShardTracker {
     pub fn new(index: usize, schedule: Schedule, budget_bytes: usize) -> ShardTracker {
+        let undecided = Undecided::new(schedule.clone(), budget_bytes / 16);
         let mut tracker = Tracker::new(schedule, rand::random());
         tracker.set_budget(budget_bytes);
-        ShardTracker { index, tracker }
+        ShardTracker { index, tracker, undecided }
     }
 
     pub fn stats(&self) -> Stats {
@@ -48,8 +51,10 @@ impl ShardTracker {
             self.tracker.declare_gap(*tap, gap.clone());
         }
         for (tap, gap) in &round.lost_directions {
-            self.tracker.declare_lost_direction(*tap, gap.clone());
+            let late = self.tracker.declare_lost_direction(*tap, gap.clone());
+            late.inspect(|late| self.undecided.handle_lost_direction(late));
         }
+        let out = &mut self.undecided.keep(round.undecided_from, out);
         round.tunnels.iter().for_each(|span| self.tracker.declare_skipped_tunnels(span.clone()));
         for (tap, clock_move) in &round.clock_moves {
             self.tracker.declare_clock_move(*tap, clock_move.clone(), clock_move.span.start);

@@ -18,6 +18,8 @@ use crate::{Inspector, ScanCursor, Tracker};
 
 /// The loss began within this time of its span's start. The count is of the connections that have had a packet since.
 const ONSET: Micros = Micros::from_secs(2);
+/// A tap may take so long to tell of it.
+const UNTOLD: Micros = LostDirection::TOLD_WITHIN.plus(ONSET);
 const FIRST_COUNT: Micros = SECOND;
 /// A shard counts about so many at most.
 const PLENTY: u32 = 64;
@@ -133,6 +135,13 @@ impl LostDirections {
     /// The earliest position at which a shard has a question to answer.
     pub fn next_due(&self) -> Option<CaptureTime> {
         self.0.values().filter_map(Inquiry::next_count).map(|count| count.due).min()
+    }
+
+    /// No gap will be found to begin before this time, once the taps have told all that they know at `position`.
+    pub fn undecided_from(&self, position: CaptureTime) -> CaptureTime {
+        let open = self.0.values().filter(|inquiry| inquiry.count.is_some() && inquiry.gap.is_none());
+        let earliest = open.map(|inquiry| inquiry.span.start).fold(position.saturating_sub(UNTOLD), Ord::min);
+        earliest.max(position.saturating_sub(REACH))
     }
 
     pub fn questions(&self, shard: u16, position: CaptureTime) -> Vec<Question> {

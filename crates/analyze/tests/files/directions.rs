@@ -261,11 +261,7 @@ fn heavier_loads() -> [Vec<Frame>; 3] {
 /// Asserts that the taps that show only `kept` of their `frames` have no wrong record without a mark.
 #[track_caller]
 fn assert_loss_is_marked(kept: &[&[Frame]], frames: &[&[Frame]]) {
-    assert_wrong_records_are_marked(&run(kept), &run(frames));
-}
-
-#[track_caller]
-fn assert_wrong_records_are_marked(found: &Run, whole: &Run) {
+    let (found, whole) = (run(kept), run(frames));
     let whole = std::collections::HashSet::<_>::from_iter(&whole.records);
     let unmarked = found.records.iter().filter(|record| record.partial_reasons.is_empty());
     let wrong = Vec::from_iter(unmarked.filter(|record| !whole.contains(record)));
@@ -351,25 +347,21 @@ fn a_lost_side_is_told_from_a_moved_one_among_generated_connections() {
         let (first, rest): (Vec<_>, Vec<_>) = a.iter().cloned().partition(is_first);
         let (first, others) = (on_link(1, &first, goes_up), sorted(&[c, d]));
         let (kept, moved) = lose(&first, goes_up);
-        let mut found = run(&[&kept, &rest, b, &others]);
-        // The next test has those that are printed before the count.
-        found
-            .records
-            .retain(|record| record.last_seen.as_micros() as i64 >= START_US + (CHANGE_S - 14) * SECOND);
-        assert_wrong_records_are_marked(&found, &run(&[&first, &rest, b, &others]));
+        assert_loss_is_marked(&[&kept, &rest, b, &others], &[&first, &rest, b, &others]);
         assert!(!has_gap(&run(&[&kept, &rest, &sorted(&[b, &moved]), &others])), "seed {seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the loss goes unnoticed in 1 records")]
 fn a_record_that_closes_before_a_lost_direction_is_counted_is_marked() {
     let [frames, ..] = loads();
     // Its last packet comes after a silence of 17 s, and is lost.
     let mut slow = download(9, (CHANGE_S - 17) * SECOND + 100_000, 1, 1000);
     slow.last_mut().unwrap().time_us += 17 * SECOND;
     let frames = sorted(&[&frames, &slow]);
-    assert_loss_is_marked(&[&lose(&frames, |frame| !frame.is_clients).0], &[&frames]);
+    let (kept, moved) = lose(&frames, |frame| !frame.is_clients);
+    assert_loss_is_marked(&[&kept], &[&frames]);
+    assert!(!has_gap(&run(&[&kept, &moved])));
 }
 
 /// Frames as a switch sends them in ERSPAN I, which does not number them.
