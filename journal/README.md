@@ -115,8 +115,8 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Recovery on full links](recovery-traffic.md) | Blame a node only if others do better; move shards along their second copies; send copies in stripes. |
 | [Long batches](long-batches.md) | Batches of 2 s, each committed at once. Committing state less often than records was built, and lost. |
 | [Giving up on a tap](giving-up-on-a-tap.md) | The leader gives up, when most nodes agree that the tap is `max-lag` behind or its agent is dead. |
-| [One origin for a deadline](one-origin.md) | Early exports and the late count both go by when the tap sealed the batch. |
-| [Exporting early](early-exports.md) | Wait with a silent tap's packets, but export records as they stand after 25 s. |
+| [One origin for a deadline](one-origin.md) | The late count goes by when the tap sealed the batch. |
+| [Counting late](counting-late.md) | Go on without a tap that has lost 5 s, and count its packets when they come. |
 | [Taps that come and go](taps-that-come-and-go.md) | Each shard leaves a gap where it starts or stops counting a tap. |
 | [Control plane](control-plane.md) | Raft's timers and links for a new leader in about 1.5 s, and a log in one file. |
 | [Boot rule](boot-rule.md) | Every restarted voter is suspect until the others tell it what it may have forgotten. |
@@ -141,7 +141,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [A queue for log lines](log-queue.md) | A thread of its own writes a server's log, so a slow disk or reader stalls no answer. |
 | [Memory through a failover](memory-through-a-failover.md) | Why survivors passed their budget, and what keeps them within it. |
 | [Counting late records](counting-late-records.md) | A commit stores when its records' deadlines began, so any node can count them. |
-| [21 nodes on one machine](21-nodes-on-one-machine.md) | After a wait, the analysis keeps near what has reached the sink, and few taps of a site send at once. |
+| [21 nodes on one machine](21-nodes-on-one-machine.md) | After a site cut, few taps of a site send at once. |
 | [Turns](turns.md) | A node lets only a few taps send at a time, which leaves room for copies. |
 | [Dark links](dark-links.md) | A tap whose way to one node is dark sends through another. |
 | [Commits in flight](commits-in-flight.md) | A node has up to four commits under way at once. |
@@ -218,6 +218,7 @@ None of these describes today's code, apart from the readers of old spools.
 | [Slice codec](slice-codec.md) | Slice format 1: byte fields behind a control byte. | [Slice format 3](column-codec.md) |
 | [Coding stretches](coding-stretches.md) | Slice format 2: eight lanes of whole bytes. | [Slice format 3](column-codec.md) |
 | [Layouts for lanes](slice-layouts.md) | Format 2's lanes, packed by the bit. | [Slice format 3](column-codec.md) |
+| [Exporting early](early-exports.md) | The cluster waited with a silent tap's packets, and exported records as they stood after 25 s. | [Counting late](counting-late.md) |
 | [Catching up](catching-up.md) | After a wait for a tap, a node limited how much it analysed for each commit. | [Commits in flight](commits-in-flight.md) |
 
 These mechanisms are gone too, though entries that still hold speak of them:

@@ -39,7 +39,7 @@ Records come up to 2 s later for it, and an agent that is killed takes up to 2 s
 | the attempt | 26 s | 42 | 40 |
 
 Deadlines run from when the hold began, and `max-lag` is set to end a wait just before busy connections are due. So the attempt saved one tap's packets from the spool, and cut every open connection
-of the other in two, [against a promise](../../docs/promises.md#while-a-tap-is-waited-for). It was undone.
+of the other in two, [against a promise](../../docs/promises.md#while-a-tap-is-behind). It was undone.
 
 Not holding the watermark would leave records whole that a dark mirror has cut short. What is left is to have every busy pipe trail by 5 s all the time. That would delay all records by as much,
 and ask for the allowance that made L9 worse. It was not built.

@@ -20,6 +20,8 @@ pub(crate) struct Closed<'a, const N: usize, S> {
     pub own_ending: Ending,
     /// An outage in this time may have hidden one of its packets. It ends as the record closes.
     pub window: Range<CaptureTime>,
+    /// No packet from before this is still to come.
+    pub settled: CaptureTime,
 }
 
 /// Why a record closes.

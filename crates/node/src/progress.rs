@@ -130,7 +130,7 @@ struct PublishedTime {
 
 impl PublishedTime {
     fn advance(&mut self, cluster: &ClusterState) -> CaptureTime {
-        let committed = cluster.lowest_position();
+        let committed = cluster.lowest_settled();
         if let Some((time, _)) = self.next.take_if(|(_, files)| files.are_published(cluster)) {
             self.reached = time;
         }

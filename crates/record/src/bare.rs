@@ -108,10 +108,16 @@ impl Bare {
         reasons: PartialReasons,
         missing_taps: &[TapId],
     ) -> Option<PartialScope> {
-        let taps = |at: usize| self.taps[at].into_iter().take(self.shape.sides[at].taps.into());
         reasons.scope(|| {
-            reasons.names_gaps() && taps(0).chain(taps(1)).any(|tap| missing_taps.binary_search(&tap).is_ok())
+            reasons.names_gaps() && self.all_taps().any(|tap| missing_taps.binary_search(&tap).is_ok())
         })
+    }
+
+    /// Those of one direction, and then those of the other.
+    #[inline(always)]
+    pub fn all_taps(&self) -> impl Iterator<Item = TapId> {
+        let taps = |at: usize| self.taps[at].into_iter().take(self.shape.sides[at].taps.into());
+        taps(0).chain(taps(1))
     }
 
     /// The `missing_taps` are those of its run in a [`RecordBatch`](crate::RecordBatch).

@@ -153,8 +153,8 @@ pub const PROMPT_CLOSE: Micros = Micros::from_secs(3);
 /// By how much `max-lag` must exceed `batch`. A healthy tap's watermark is a batch old when it moves, and
 /// nodes learn of that with a heartbeat and judge it with their next report.
 pub const MAX_LAG_MARGIN: Micros = HEARTBEAT.times(2);
-/// The wait ends before the packets come due that a moved shard lacks because its last owner had not committed them.
-pub const DEFAULT_MAX_LAG: Micros = DEFAULT_IDLE_TIMEOUT.plus(DUE_AFTER).minus(SECOND);
+/// For so long a tap's packets are still counted. All records that close meanwhile are partial.
+pub const DEFAULT_MAX_LAG: Micros = Micros::from_secs(24);
 /// By how much a tap's default buffer outlasts `max-lag`.
 pub const BUFFER_MARGIN: Micros = Micros::from_secs(20);
 /// How long after a heartbeat is due an agent's idle link sends it at the latest.
@@ -165,10 +165,6 @@ pub const FINAL_ACK_WAIT: Micros = Micros::from_secs(15);
 const _: () = {
     relation!(DEFAULT_BATCH <= DEFAULT_COMMIT_INTERVAL, "or answers are rarer than the relations assume");
     relation!(DEFAULT_BATCH - RUN_ON + HEARTBEAT <= SECOND, "`max-lag` is kept to within a second");
-    relation!(
-        DEFAULT_MAX_LAG + RUN_ON + 2 * HEARTBEAT + FAILOVER < DEFAULT_IDLE_TIMEOUT + EXPORT_ALLOWANCE,
-        "what a moved shard lacks of a silent tap is given up in time, even if the leader dies then"
-    );
     relation!(SILENT > 2 * (HEARTBEAT + TRANSMIT_POLL), "one late heartbeat is not silence");
     relation!(CALM_CLOCKS + TICK <= SILENT, "or a tap takes a calm node for silent");
     relation!(FINAL_ACK_WAIT > FAILOVER + 2 * DEFAULT_COMMIT_INTERVAL, "a failover must fit in it");
@@ -202,41 +198,31 @@ const _: () = {
     );
 };
 
-// Exporting early, while a tap is waited for
+// Going on without a tap
 
-/// A node looks for records that are due this often, and as soon as this much capture time has come due.
-pub const EARLY_EXPORT_INTERVAL: Micros = SECOND;
-/// How long a commit is expected to take while a node catches up.
-const CATCH_UP_COMMIT: Micros = SECOND;
-/// For how long after a wait a node that is still catching up keeps the shards that are to move.
-pub const CATCH_UP: Micros = Micros::from_secs(20);
-/// From when a record is due until it has to be in the sink.
-pub const EXPORT_LEAD: Micros = Micros::from_secs(5);
-/// How long after its idle timeout a record is due, and is exported as it stands.
-pub const DUE_AFTER: Micros = EXPORT_ALLOWANCE.minus(EXPORT_LEAD);
-/// How much sooner than that a record may go, if its node is too far behind to close it by then.
-pub const FORESIGHT: Micros = Micros::from_secs(4);
-/// A tap whose next batch is this much overdue is named as the reason for early records. The deadline has room for a
-/// shorter wait.
+/// A tap that has not been heard for so long is not merely finding its way to a new owner.
 pub const LONG_WAIT: Micros = RECONNECT.plus(SILENT).plus(HEARTBEAT);
+/// The shards go on without a tap whose next batch is this much overdue, and count its packets late.
+pub const PATIENCE: Micros = Micros::from_secs(5);
+/// From when a record is due until it has to be in the sink.
+const EXPORT_LEAD: Micros = Micros::from_secs(5);
+/// How long after its idle timeout a record is due. A node that misses most taps goes on without them only then.
+pub const DUE_AFTER: Micros = EXPORT_ALLOWANCE.minus(EXPORT_LEAD);
 
 const _: () = {
+    relation!(4 * SECOND + 2 * HEARTBEAT + ROUND_TRIP < PATIENCE, "a stall of 4 s marks nothing");
+    relation!(LONG_WAIT < PATIENCE, "a dead agent is given up on first, and owes nothing");
     relation!(
-        LONG_WAIT + EARLY_EXPORT_INTERVAL + DEFAULT_COMMIT_INTERVAL <= DUE_AFTER,
-        "a wait is known before a record is due, even in a shard that stands at its last commit"
-    );
-    relation!(
-        2 * HEARTBEAT + 2 * CATCH_UP_COMMIT + 2 * SECOND < EXPORT_LEAD,
-        "a node notes a watermark, ends the commit in flight and makes another, and an upload may take 2 s"
+        PATIENCE + HEARTBEAT + FAILOVER + DEFAULT_COMMIT_INTERVAL < EXPORT_ALLOWANCE,
+        "records are on time although the leader dies just as the shards would go on"
     );
     relation!(
         2 * HEARTBEAT + FAILOVER + 500 * MILLISECOND < EXPORT_LEAD,
         "if the leader dies just as its records are due, their next owner has time for a small commit"
     );
-    relation!(4 * SECOND + 2 * HEARTBEAT < DUE_AFTER, "a stall of 4 s marks nothing");
     relation!(
         FAILOVER + DEFAULT_COMMIT_INTERVAL < DUE_AFTER,
-        "after a site is cut off, its shards run elsewhere before their records are due"
+        "a node that is cut off from the taps has lost its shards before it would go on without them"
     );
     relation!(20 * SECOND + RECONNECT + SECOND <= DEFAULT_MAX_LAG, "a site cut of 20 s costs no packet");
 };

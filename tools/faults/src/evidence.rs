@@ -17,7 +17,7 @@ use crosstap_record::Record;
 use crosstap_slice::{Sharding, Slice, SpoolError, SpoolReader};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Profile, Traffic};
-use crosstap_verify::{Closings, Deadline, Workers};
+use crosstap_verify::{Closings, Deadline};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -182,8 +182,6 @@ pub struct Evidence {
     /// Each with its path and the time at which it reached the sink.
     pub summaries: Vec<(String, Vec<u8>, CaptureTime)>,
     pub closings: Closings,
-    /// Which node exported each early record.
-    pub exporters: Workers,
     pub altered_files: Vec<String>,
     pub spooled: Vec<Spooled>,
     pub samples: Vec<Sample>,
@@ -217,7 +215,7 @@ impl Evidence {
         }
 
         let (mut records, mut summaries, mut altered_files) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut closings, mut exporters) = (Closings::default(), Workers::default());
+        let mut closings = Closings::default();
         for arrival in read_lines::<Arrival>(&dir.join(ARRIVALS))? {
             let (wall, Arrival { path, altered, .. }) = (arrival.time(&notes), arrival);
             if altered {
@@ -232,7 +230,6 @@ impl Evidence {
             let file = RecordPath::parse(&path).with_context(|| format!("{path} is no record file"))?;
             let keep = |record| {
                 closings.add(&file, &record);
-                exporters.add_record(&file.name, &record);
                 records.push((record, wall));
             };
             decode_records(bytes.into(), &mut labels, keep).context(path)?;
@@ -250,7 +247,6 @@ impl Evidence {
             records,
             summaries,
             closings,
-            exporters,
             altered_files,
             spooled,
             samples,

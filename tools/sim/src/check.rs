@@ -12,9 +12,9 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::{Sharding, runs};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
-use crosstap_verify::{Closings, earlier_tries, early_pieces_add_up, exposure, is_in_reference};
+use crosstap_verify::{Closings, earlier_tries, exposure, is_in_reference, late_connections_count_once};
 
-use crate::deadlines::{Deadlines, worst};
+use crate::deadlines::Deadlines;
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
 use crate::lateness::{Arrival, none_is_uncounted};
 use crate::reference::Reference;
@@ -29,13 +29,18 @@ type Exported = BTreeMap<FlowKey, Vec<(Record, CaptureTime)>>;
 pub fn promises(world: &mut World) -> Result<(), Violation> {
     let (mut labels, mut arrivals) = (world.workload.labels(), Vec::new());
     let (mut exported, mut closings) = (Exported::new(), Closings::default());
+    let late = world.late_taps();
     for (name, (bytes, arrived)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let path = RecordPath::parse(name).expect("record files are named by the layout");
         let (at, changes_before) = (world.capture_time(*arrived), world.raft.changes_before[name]);
         let keep = |record: Record| {
             closings.add(&path, &record);
-            world.workers.add_record(&path.name, &record);
-            arrivals.push(Arrival { seen: record.last_seen, at, changes_before });
+            arrivals.push(Arrival {
+                seen: record.last_seen,
+                heard: late.heard_in(&record, record.last_seen),
+                at,
+                changes_before,
+            });
             exported.entry(key_of(&record)).or_default().push((record, at));
         };
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
@@ -59,9 +64,8 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
     }
     evictions_are_counted(world, &exported)?;
     none_is_uncounted(world, &arrivals)?;
-    let on_time = records_are_on_time(world, &exported);
-    let summaries = crate::summaries::check(world, &records().collect::<Vec<_>>(), &closings, &reference);
-    worst([on_time, summaries].into_iter().filter_map(Result::err))
+    records_are_on_time(world, &exported)?;
+    crate::summaries::check(world, &records().collect::<Vec<_>>(), &closings, &reference)
 }
 
 /// Call it after each change of the taps, with what they were `before`.
@@ -170,13 +174,15 @@ fn whole_records_are_right(
 ) -> Result<(), Violation> {
     no_whole_record_lacks_part_of_a_tap(world, reference, exported)?;
     let Reference { records, with_other_ends, undecided, ends_in_the_past, .. } = reference;
-    let usual = by_key(records);
+    let (usual, schedule) = (by_key(records), world.schedule_of_timeouts());
     let others = BTreeMap::from_iter(with_other_ends.iter().map(|(ends, all)| (ends, by_key(all))));
     let sharding = Sharding::new(HASH_KEY, world.scenario.layout.shards);
     exported.iter().filter(|(key, _)| !undecided.contains(key)).try_for_each(|(key, records)| {
         let right = others.get(&world.ends.of(ShardId(sharding.shard_of(key)))).unwrap_or(&usual);
         let records: Vec<_> = records.iter().map(|(record, _)| record).collect();
-        compare(&records, right.get(key).map_or(&[][..], Vec::as_slice), *ends_in_the_past)
+        let right = right.get(key).map_or(&[][..], Vec::as_slice);
+        late_connections_count_once(&records, right, &schedule).map_err(Violation::Miscounted)?;
+        compare(&records, right, *ends_in_the_past)
     })
 }
 
@@ -194,7 +200,6 @@ fn compare(records: &[&Record], right: &[&Record], ends_in_the_past: bool) -> Re
             || (closed_early
                 && is_in_reference(&Record { ending: Ending::EndOfFeed, ..record.clone() }, right))
     };
-    early_pieces_add_up(records, right).map_err(Violation::Miscounted)?;
     match records.iter().find(|record| has_sure_counts(record) && !is_right(record)) {
         Some(record) => Err(Violation::SilentlyWrong(format!("{record:?}\nis none of\n{right:?}"))),
         None => Ok(()),
@@ -223,7 +228,7 @@ fn no_whole_record_lacks_part_of_a_tap(
 /// Connections on one key decide each other's stragglers, so a gap near one is a cause for all.
 fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<(), Violation> {
     let (gaps, schedule) = (possible_gaps(world), world.schedule_of_timeouts());
-    let early = world.early_exports();
+    let late = world.late_taps();
     every_give_up_has_a_cause(world, &gaps)?;
     let sharding = Sharding::new(HASH_KEY, world.scenario.layout.shards);
     for (key, records) in exported {
@@ -235,10 +240,15 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             })
         };
         let of_key = || records.iter().map(|(record, _)| record);
+        let was_behind =
+            |record: &Record| record.missing_taps.iter().any(|&tap| late.may_name(tap, record, of_key()));
         let names_a_healthy_tap = of_key().any(|record| {
-            record.missing_taps.iter().any(|&tap| !has_gap(tap.into()) && !early.may_name(tap, record))
+            record
+                .missing_taps
+                .iter()
+                .any(|&tap| !has_gap(tap.into()) && !late.may_name(tap, record, of_key()))
         });
-        let lacks_cause = |(record, arrived): &(Record, CaptureTime), reason| match reason {
+        let lacks_cause = |(record, _): &(Record, CaptureTime), reason| match reason {
             PartialReason::AfterGap => {
                 let tries = earlier_tries(record, &schedule);
                 !gaps.iter().any(|gap| overlap(&gap.span, &tries))
@@ -246,11 +256,12 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
                     && world.abandoned_before == CaptureTime::ZERO
                     && world.bug.is_none()
             }
+            PartialReason::EarlierTapGap if was_behind(record) => names_a_healthy_tap,
             PartialReason::TapGap | PartialReason::EarlierTapGap => {
                 names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap)
             }
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
-            PartialReason::TapBehind => names_a_healthy_tap || !early.has_cause(record, *arrived, of_key()),
+            PartialReason::TapBehind => names_a_healthy_tap || !was_behind(record),
             PartialReason::StateLost => {
                 world.abandoned_before == CaptureTime::ZERO
                     && world.bug.is_none()
@@ -288,12 +299,17 @@ fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Viola
 fn records_are_on_time(world: &mut World, exported: &Exported) -> Result<(), Violation> {
     let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
     let (deadline, mut worst_delay, mut violations) = (world.deadline(), Micros::ZERO, Vec::new());
+    let late = world.late_taps();
     for (record, arrived) in exported.values().flatten() {
-        match deadlines.delay(record.last_seen, deadline.allowed(record.last_seen), *arrived) {
+        match deadlines.delay(
+            late.heard_in(record, record.last_seen),
+            deadline.allowed(record.last_seen),
+            *arrived,
+        ) {
             Ok(delay) => worst_delay = worst_delay.max(delay),
             Err(overdue) => violations.push(overdue.into_violation(Violation::Late, &format!("{record:?}"))),
         }
     }
     world.figures.worst_delay = worst_delay;
-    worst(violations)
+    violations.into_iter().next().map_or(Ok(()), Err)
 }

@@ -6,10 +6,8 @@
 use std::ops::Range;
 
 use crosstap_timing::{CaptureTime, Micros, SECOND, SteadyTime};
-use crosstap_verify::DEADLINE;
 
 use crate::Violation;
-use crate::gaps::UNCOMMITTED;
 use crate::scenario::Kind;
 use crate::silence::LINK_TIMEOUT;
 use crate::world::World;
@@ -23,34 +21,17 @@ const CATCH_UP: Micros = Micros::from_secs(10);
 const OVERDUE: Micros = Micros::from_secs(5);
 /// A batch that is on its way for this long is not heard if the tap is cut off meanwhile.
 const TRANSIT: Micros = Micros::from_millis(100);
-/// The default `max-lag`, and a second to go on without the tap.
-const DEFAULT_WAIT: Micros = Micros::from_secs(25);
 /// By how much `max-lag` may exceed the idle timeout, if no cut is to make a record late.
 const SHORT_WAIT: Micros = Micros::from_secs(6);
 
 pub struct Overdue {
     pub delay: Micros,
-    /// It has the marks of the open bug in journal/bugs/refused-within-max-lag.md.
-    pub waited_for_a_site: bool,
 }
 
 impl Overdue {
-    /// `violation` makes the one for any other cause.
     pub fn into_violation(self, violation: fn(String) -> Violation, what: &str) -> Violation {
-        let text = format!("{} us after its deadline began: {what}", self.delay.as_micros());
-        match self.waited_for_a_site {
-            true => Violation::LateForASite(format!("records waited for the site, one until {text}")),
-            false => violation(text),
-        }
+        violation(format!("{} us after its deadline began: {what}", self.delay.as_micros()))
     }
-}
-
-/// The first of these, but one of the open bug only if there is no other.
-pub fn worst(violations: impl IntoIterator<Item = Violation>) -> Result<(), Violation> {
-    violations
-        .into_iter()
-        .min_by_key(|violation| matches!(violation, Violation::LateForASite(_)))
-        .map_or(Ok(()), Err)
 }
 
 pub struct Deadlines<'a> {
@@ -123,7 +104,6 @@ impl<'a> Deadlines<'a> {
 
     /// The delay of something that happened at `time`. It is an error if it is over `allowed`.
     pub fn delay(&self, time: CaptureTime, allowed: Micros, arrived: CaptureTime) -> Result<Micros, Overdue> {
-        let passed = self.passed(time);
         let delay = arrived.saturating_since(self.start(time));
         let late = delay.saturating_sub(allowed);
         if self.was_held_by_an_outage(arrived, late) {
@@ -135,7 +115,7 @@ impl<'a> Deadlines<'a> {
         if self.was_just_ordered(time, arrived) {
             return Ok(Micros::ZERO);
         }
-        Err(Overdue { delay, waited_for_a_site: self.was_lost_with_a_site(passed, allowed, arrived) })
+        Err(Overdue { delay })
     }
 
     fn was_held_by_an_outage(&self, arrived: CaptureTime, late: Micros) -> bool {
@@ -157,19 +137,5 @@ impl<'a> Deadlines<'a> {
         self.world
             .backdated_orders()
             .any(|order| !order.is_empty() && time < order.start && arrived < order.end + OVERDUE)
-    }
-
-    /// What a site's nodes had not committed is in no table, and has to wait for the site's taps. Only a short idle
-    /// timeout or a long `max-lag` makes it late. This only names the cause, and excuses nothing.
-    fn was_lost_with_a_site(&self, passed: CaptureTime, allowed: Micros, arrived: CaptureTime) -> bool {
-        let cuts = self.world.scenario.faults.iter().filter(|fault| fault.kind == Kind::CutSite);
-        cuts.map(|cut| self.world.capture_time(cut.at)).any(|cut_time| {
-            let explains = |wait: &Range<CaptureTime>| {
-                wait.contains(&cut_time)
-                    && (allowed < DEADLINE || wait.end > cut_time + DEFAULT_WAIT)
-                    && arrived < wait.end + OVERDUE
-            };
-            (cut_time - UNCOMMITTED..cut_time).contains(&passed) && self.waits.iter().any(explains)
-        })
     }
 }

@@ -157,13 +157,6 @@ impl World<'_> {
                 panic!("node {node} closed link {link} of a tap that kept the rules")
             }
             Output::Report(report) => {
-                if let Some(usage) = report.usage.filter(|usage| usage.workers_percent > 0) {
-                    self.workers.add_sample(
-                        &node.to_string(),
-                        self.capture_time(self.now),
-                        usage.workers_percent,
-                    );
-                }
                 for voter in (0..self.scenario.voters()).filter(|&voter| voter != node) {
                     if self.network.calls(node, voter) {
                         self.figures.reports += 1;

@@ -13,6 +13,8 @@ use crate::world::World;
 /// A record in the sink. Its last packet and its arrival are both in capture time.
 pub struct Arrival {
     pub seen: CaptureTime,
+    /// The same, or if it has late packets, when their tap was heard again.
+    pub heard: CaptureTime,
     pub at: CaptureTime,
     /// How many changes of the settings had been ordered when it was committed. No later one moves its deadline.
     pub changes_before: usize,
@@ -62,10 +64,11 @@ pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Viol
     let earlier = world.deadlines_before_backdated_orders();
     let in_force =
         Vec::from_iter((0..=world.changes.len()).map(|count| world.deadline_after(&world.changes[..count])));
-    let least =
-        arrivals.iter().fold((0, Micros::ZERO), |(late, worst), &Arrival { seen, at, changes_before }| {
+    let least = arrivals.iter().fold(
+        (0, Micros::ZERO),
+        |(late, worst), &Arrival { seen, heard, at, changes_before }| {
             let (delay, allowed) =
-                (at.saturating_since(latest_start(seen)), in_force[changes_before].allowed(seen));
+                (at.saturating_since(latest_start(heard)), in_force[changes_before].allowed(seen));
             // A record that was exported before an order shortened its timeout is held to the one that it had then.
             let was_in_time = earlier.iter().any(|(from, then)| seen < *from && delay <= then.allowed(seen));
             let may_precede = world
@@ -73,7 +76,8 @@ pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Viol
                 .any(|time| !time.is_empty() && seen < time.start && at <= time.end + allowed + error);
             let is_late = delay > allowed && !(may_be_early && was_in_time && may_precede);
             (late + u64::from(is_late), delay.max(worst))
-        });
+        },
+    );
     let Totals { late_records, worst_delay, .. } = world.raft.cluster.totals;
     if late_records < least.0 || worst_delay < least.1 {
         return Err(Violation::UncountedLateness(format!(
@@ -91,6 +95,7 @@ mod tests {
     use crosstap_protocol::admin::{MaxLag, SettingsChange};
     use crosstap_protocol::status::Status;
     use crosstap_timing::{DAY, MILLISECOND, SignedMicros};
+    use crosstap_verify::is_behind;
 
     use super::*;
     use crate::check;
@@ -189,7 +194,7 @@ mod tests {
         move |world, seen, arrived| {
             let stall = world.capture_time(at(from))..world.capture_time(at(until));
             let sent = batch_end(world, seen);
-            arrived - if stall.contains(&sent) { stall.end } else { sent }
+            arrived.saturating_since(if stall.contains(&sent) { stall.end } else { sent })
         }
     }
 
@@ -357,7 +362,9 @@ mod tests {
         let mut scenario = scenario(&[(Kind::TapStall, 20, 35), (Kind::SinkOutage, 25, 45)]);
         let max_lag = Some(MaxLag::Micros(60 * SECOND));
         scenario.changes.push((at(25), SettingsChange { max_lag, ..Default::default() }));
-        assert!(late_records(&scenario, since_stall(20, 55)).0 > 100);
+        // Without late packets, a record of the stall may count from any time up to the stall's end.
+        let late = late_without_late_packets(&scenario, at(18));
+        assert!(late > 100);
     }
 
     /// `idle-timeout` is 45 s from about the 35th second to the 53rd, and `usual_ms` before and after.
@@ -408,15 +415,44 @@ mod tests {
         assert!(world.raft.cluster.totals.late_records >= late, "late records are not counted");
     }
 
+    /// Holds the count in `status` between two: of the records without late packets that took too long from their batch, and
+    /// of all that took too long from their last packet. Returns the first. It has only those that were last seen `before`.
+    #[track_caller]
+    fn late_without_late_packets(scenario: &Scenario, before: SteadyTime) -> u64 {
+        let workload = Workload::new(scenario);
+        let mut world = World::new(scenario, &workload, false);
+        world.run().unwrap();
+        let (mut least, mut most) = (Vec::new(), Vec::new());
+        for (_, (bytes, at)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+            let keep = |record: crosstap_record::Record| {
+                let (seen, at) = (record.last_seen, world.capture_time(*at));
+                let has_tap = |tap| record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap);
+                if !(is_behind(&record) && record.missing_taps.iter().any(has_tap))
+                    && seen < world.capture_time(before)
+                {
+                    least.push((seen, since_last_batch(&world, seen, at).saturating_sub(SECOND)));
+                }
+                most.push((seen, at + SECOND - seen));
+            };
+            decode_records(bytes.clone(), &mut Labels::default(), keep).unwrap();
+        }
+        let [least, most] = [least, most].map(|delays| expected(&world, delays.into_iter()).0);
+        let counted = world.raft.cluster.totals.late_records;
+        assert!((least..=most).contains(&counted), "{counted} are counted, of {least} to {most}");
+        least
+    }
+
     #[test]
     fn a_deadline_runs_while_a_capturing_tap_is_cut_off() {
-        // With a sink outage, and with a restart of all nodes in the cut.
-        for more in [&[][..], &[(Kind::SinkOutage, 25, 40)], &[(Kind::PowerCut, 35, 3)]] {
-            for kind in [Kind::CutTapsOff, Kind::CutSite] {
+        for kind in [Kind::CutTapsOff, Kind::CutSite] {
+            let late = |more: &[_]| {
                 let mut scenario = Scenario { sites: 3, ..scenario(&[&[(kind, 15, 42)], more].concat()) };
                 scenario.tuning.max_lag = 60 * SECOND;
-                assert!(late_records(&scenario, since_last_batch).0 > 100);
-            }
+                late_without_late_packets(&scenario, at(66))
+            };
+            assert_eq!([late(&[]), late(&[(Kind::PowerCut, 35, 3)])], [0, 0], "{kind:?}");
+            // If all taps are cut off, all packets of that time are late ones.
+            assert!(late(&[(Kind::SinkOutage, 25, 40)]) > 100 || kind == Kind::CutTapsOff);
         }
     }
 
@@ -512,23 +548,14 @@ mod tests {
     }
 
     /// A tap tells when it sealed its batches only up to its watermark, which a narrow link holds back until the
-    /// 90th second. The faults come in the 87th.
+    /// 90th second. The faults come in the 87th, and the sink is away until long after.
     fn assert_counted_behind_a_narrow_link(faults: &[(Kind, u64, u64)]) {
-        let mut scenario = scenario(&[&[(Kind::TapNarrow, 20, 70)], faults].concat());
+        let mut scenario =
+            scenario(&[&[(Kind::TapNarrow, 20, 70), (Kind::SinkOutage, 80, 40)], faults].concat());
         scenario.profile = scenario.profile.replace("duration=60s", "duration=120s");
         scenario.tuning.max_lag = 60 * SECOND;
-        let workload = Workload::new(&scenario);
-        let mut world = World::new(&scenario, &workload, false);
-        world.run().unwrap();
-        let mut delays = delays(&world, |seen, at| since_last_batch(&world, seen, at).saturating_sub(SECOND));
         // The first agent has sealed these batches on time.
-        delays.retain(|&(seen, _)| seen < world.capture_time(at(84)));
-        let (late, _) = expected(&world, delays.into_iter());
-        let counted = world.raft.cluster.totals.late_records;
-        assert!(late > 0);
-        assert!(counted >= late, "too few are counted: {counted} of {late}");
-        let most = self::delays(&world, |seen, at| at + SECOND - seen);
-        assert!(counted <= expected(&world, most.into_iter()).0, "punctual records are counted");
+        assert!(late_without_late_packets(&scenario, at(84)) > 100);
     }
 
     #[test]

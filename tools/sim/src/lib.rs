@@ -15,7 +15,6 @@ mod clocks;
 mod copies;
 mod deadlines;
 mod disk;
-mod early;
 mod ends;
 mod faults;
 mod gaps;
@@ -24,6 +23,9 @@ mod half_working;
 mod host;
 #[cfg(test)]
 mod in_flight;
+#[cfg(test)]
+mod late_packets;
+mod late_taps;
 mod lateness;
 mod links;
 mod marks;

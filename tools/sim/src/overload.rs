@@ -115,7 +115,7 @@ impl<'a> Run<'a> {
     }
 
     fn backlog_s(&self) -> u64 {
-        (self.world.capture_time(self.world.now) - self.world.raft.cluster.lowest_position()) / SECOND
+        (self.world.capture_time(self.world.now) - self.world.raft.cluster.lowest_settled()) / SECOND
     }
 
     fn has_dropped(&self) -> bool {

@@ -1,6 +1,6 @@
 //! An agent that is paused between sealing a batch and sending it. See journal/bugs/paused-as-it-seals.md.
 
-use crosstap_export::{Labels, decode_records};
+use crosstap_export::decode_records;
 use crosstap_timing::{DEFAULT_MAX_LAG, MICROSECOND, Micros, SECOND};
 
 use crate::scenario::Scenario;
@@ -9,6 +9,7 @@ use crate::workload::Workload;
 use crate::world::World;
 
 const DEADLINE: Micros = Micros::from_secs(30);
+const PAUSE: Micros = Micros::from_secs(40);
 
 /// The records of that batch that reach the sink late, and how many records `status` counts as late.
 fn late_and_counted(max_lag: Micros) -> (u64, u64) {
@@ -21,7 +22,7 @@ fn late_and_counted(max_lag: Micros) -> (u64, u64) {
     let end = scenario.layout.ceil(world.capture_time(at(31)) + MICROSECOND);
     let sealed = at(31) + (end - world.capture_time(at(31)));
     world.run_until(sealed - SECOND / 10).unwrap();
-    world.agents[0].stalled_until = sealed + 40 * SECOND;
+    world.agents[0].stalled_until = sealed + PAUSE;
     world.run_until(sealed + SECOND / 10).unwrap();
     world.capture(0);
     assert_eq!(world.agents[0].pushed.last().unwrap().to, end);
@@ -31,18 +32,13 @@ fn late_and_counted(max_lag: Micros) -> (u64, u64) {
     for (_, (bytes, arrived)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let count = |record: crosstap_record::Record| {
             let is_of_batch = scenario.layout.ceil(record.last_seen + MICROSECOND) == end;
-            late += u64::from(is_of_batch && *arrived > sealed + DEADLINE);
+            let has_waited = [&record.c2s, &record.s2c].iter().any(|own| own.taps.contains(&0));
+            let origin = if has_waited { sealed + PAUSE } else { sealed };
+            late += u64::from(is_of_batch && *arrived > origin + DEADLINE);
         };
-        decode_records(bytes.clone(), &mut Labels::default(), count).unwrap();
+        decode_records(bytes.clone(), &mut workload.labels(), count).unwrap();
     }
     (late, world.raft.cluster.totals.late_records)
-}
-
-#[test]
-fn records_that_an_agent_holds_up_as_it_seals_a_batch_are_all_counted_as_late() {
-    let (late, counted) = late_and_counted(60 * SECOND);
-    assert!(late > 20);
-    assert_eq!(counted, late);
 }
 
 #[test]
@@ -50,9 +46,8 @@ fn a_pause_as_an_agent_seals_a_batch_keeps_the_deadline_with_the_default_max_lag
     assert_eq!(late_and_counted(DEFAULT_MAX_LAG), (0, 0));
 }
 
-/// Packets that only the paused agent holds cannot be both waited for and on time.
+/// Only the records with packets that the paused agent held are due later.
 #[test]
-#[should_panic(expected = "records waited for the agent")]
 fn a_pause_as_an_agent_seals_a_batch_keeps_the_deadline_with_a_long_max_lag() {
-    assert_eq!(late_and_counted(60 * SECOND).0, 0, "records waited for the agent");
+    assert_eq!(late_and_counted(60 * SECOND), (0, 0));
 }

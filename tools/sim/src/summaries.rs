@@ -7,10 +7,10 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{PartialReason, Record};
 use crosstap_slice::Sharding;
 use crosstap_timing::CaptureTime;
-use crosstap_verify::{Arrival, Closings, PacketTimes, Summaries};
+use crosstap_verify::{Arrival, Closings, LateTaps, PacketTimes, Summaries};
 
 use crate::Violation;
-use crate::deadlines::{Deadlines, worst};
+use crate::deadlines::Deadlines;
 use crate::gaps::possible_gaps;
 use crate::reference::Reference;
 use crate::workload::{HASH_KEY, frames};
@@ -31,6 +31,7 @@ pub fn check(
     if world.abandoned_before > CaptureTime::ZERO {
         return Ok(());
     }
+    let late = world.late_taps();
     let mut differences =
         summaries.differences_from_records(records.iter().copied(), &world.workload.labels());
     if !world.scenario.captures_frames() {
@@ -42,7 +43,7 @@ pub fn check(
             (world.scenario.cramped || world.bug.is_some()).then_some(CaptureTime::ZERO..CaptureTime::MAX),
         );
         differences.extend(match world.figures.is_whole {
-            true => summaries.differences(&reference.summaries, &world.early_exports().waits),
+            true => summaries.differences(&reference.summaries, &late, records, &reference.records),
             false => summaries.differences_in_traffic(&reference.summaries, &gaps, records),
         });
     }
@@ -50,18 +51,21 @@ pub fn check(
         return Err(Violation::Misbooked(difference));
     }
     let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
-    let arrivals =
-        summaries.arrivals(records.iter().copied(), &packet_times(world), closings, &world.deadline());
-    worst(arrivals.into_iter().filter_map(|Arrival { time, arrived, allowed }| {
-        let overdue = deadlines.delay(time, allowed, arrived).err()?;
-        Some(
-            overdue.into_violation(Violation::LateSummary, &format!("what happened at {}", time.as_micros())),
-        )
-    }))
+    let arrivals = summaries.arrivals(
+        records.iter().copied(),
+        &packet_times(world, &late),
+        closings,
+        (&world.deadline(), &late),
+    );
+    arrivals.into_iter().try_for_each(|Arrival { time, arrived, allowed }| {
+        let what = || format!("what happened at {}", time.as_micros());
+        let delay = deadlines.delay(time, allowed, arrived);
+        delay.map(drop).map_err(|overdue| overdue.into_violation(Violation::LateSummary, &what()))
+    })
 }
 
 /// It goes back to the frames, since a slice does not tell when each follower came.
-fn packet_times(world: &World) -> PacketTimes {
+fn packet_times(world: &World, late: &LateTaps) -> PacketTimes {
     let (layout, mut times) = (world.scenario.layout, PacketTimes::default());
     let (traffic, sharding) = (&world.workload.traffic, Sharding::new(HASH_KEY, layout.shards));
     for tap in 0..world.scenario.taps {
@@ -72,7 +76,7 @@ fn packet_times(world: &World) -> PacketTimes {
         for frame in frames(traffic, tap) {
             let Packet { key, segment } = parser.parse(&frame.borrow()).expect("generated frames are TCP");
             if counted.contains(&(layout.floor(segment.time), sharding.shard_of(&key))) {
-                times.add(&key, &segment);
+                times.add(&key, &segment, late.heard(tap as _, segment.time));
             }
         }
     }
@@ -86,7 +90,9 @@ fn is_whole(world: &World, records: &[&Record]) -> bool {
     !world.scenario.cramped
         && world.raft.cluster.missed.is_empty()
         && acks.all(|ack| ack.status == AckStatus::Counted)
-        && reasons.all(|reason| is_inherent(reason) || reason == PartialReason::TapBehind)
+        && reasons.all(|reason| {
+            is_inherent(reason) || matches!(reason, PartialReason::TapBehind | PartialReason::EarlierTapGap)
+        })
 }
 
 /// Whether it comes from the packets themselves, so that the reference has it too.

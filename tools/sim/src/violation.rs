@@ -6,8 +6,6 @@ pub enum Violation {
     Miscounted(String),
     Duplicate(String),
     Late(String),
-    /// As `Late` or `LateSummary`, by an open bug. Every other check has passed.
-    LateForASite(String),
     /// The summaries differ from the records, or from those of the run without faults.
     Misbooked(String),
     LateSummary(String),

@@ -82,8 +82,8 @@ fn assert_nothing_lost(WaitCost { figures, given_up, refused, .. }: WaitCost) {
     assert_eq!((figures.partial_records, given_up.len(), refused.len()), (0, 0, 0));
 }
 
-/// Records were exported early, and nothing else was wrong with any.
-fn assert_only_early(WaitCost { figures, given_up, refused, late_records, .. }: WaitCost) {
+/// Records name taps as behind, and nothing else was wrong with any.
+fn assert_only_behind(WaitCost { figures, given_up, refused, late_records, .. }: WaitCost) {
     assert!(figures.records > 1000 && figures.partial_records > 0, "{figures:?}");
     assert_eq!((figures.is_whole, given_up.len(), refused.len(), late_records), (true, 0, 0, 0));
 }
@@ -100,7 +100,7 @@ fn a_tap_that_stalls_within_max_lag_costs_no_packet_and_no_deadline() {
     for (max_lag, seconds) in
         [(DEFAULT_MAX_LAG, 12), (DEFAULT_MAX_LAG, 22), (30 * SECOND, 28), (60 * SECOND, 55)]
     {
-        assert_only_early(play_with(max_lag, &[(Kind::TapStall, None, 30, seconds)]));
+        assert_only_behind(play_with(max_lag, &[(Kind::TapStall, None, 30, seconds)]));
     }
 }
 
@@ -118,7 +118,7 @@ fn one_owner_that_misses_a_tap_for_over_max_lag_cannot_give_it_up() {
 #[test]
 fn a_site_that_is_cut_off_for_20_s_costs_no_packet_and_no_deadline() {
     for node in [None, Some(0), Some(1), Some(2)] {
-        assert_only_early(play(&[(Kind::CutSite, node, 30, 20)]));
+        assert_only_behind(play(&[(Kind::CutSite, node, 30, 20)]));
     }
 }
 
@@ -133,9 +133,8 @@ fn a_long_site_cut_costs_no_packet_within_a_long_max_lag() {
     assert_eq!((figures.is_whole, given_up, refused), (true, [].into(), [].into()));
 }
 
-/// The price of the test above. Packets that only the silent taps still hold cannot be both waited for and on time.
+/// Packets that only the silent taps still hold are late packets, and due from the end of the cut.
 #[test]
-#[should_panic(expected = "records waited for the site")]
 fn a_long_site_cut_keeps_the_deadline_with_a_long_max_lag() {
     let WaitCost { late_records, .. } = play_faults(60 * SECOND, vec![cut_after_a_batch(45)]);
     assert_eq!(late_records, 0, "records waited for the site");
@@ -159,9 +158,7 @@ fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag
     assert!(refused.is_empty(), "packets were refused within max-lag");
 }
 
-/// The price of the test above.
 #[test]
-#[should_panic(expected = "records waited for the tap's last batch")]
 fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_a_long_max_lag() {
     let WaitCost { late_records, .. } = play_a_kill_as_a_tap_stalls(60 * SECOND);
     assert_eq!(late_records, 0, "records waited for the tap's last batch");
@@ -172,9 +169,7 @@ fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_the_default_m
     assert_eq!(play_a_kill_as_a_tap_stalls(DEFAULT_MAX_LAG).late_records, 0);
 }
 
-/// The same price: within `max-lag` no packet is refused.
 #[test]
-#[should_panic(expected = "records missed the shorter deadline")]
 fn a_site_cut_keeps_the_deadline_of_a_short_idle_timeout() {
     let mut scenario = scenario(DEFAULT_MAX_LAG, vec![cut_after_a_batch(20)]);
     scenario.rules.idle_timeout = 4 * SECOND;
@@ -233,7 +228,6 @@ fn a_node_may_lose_all_answers_to_its_stores_while_a_tap_falls_behind() {
 }
 
 #[test]
-#[should_panic(expected = "the lost stores made records late")]
 fn a_nodes_links_may_all_go_dead_unnoticed_while_a_tap_falls_behind() {
     cut_a_node_off_as_a_tap_falls_behind(false);
 }
@@ -268,7 +262,7 @@ fn cut_a_node_off_as_a_tap_falls_behind(stores_outlast_cuts: bool) {
 #[test]
 fn a_site_cut_beside_a_late_tap_keeps_the_deadline() {
     // The site's nodes have not committed the last 8 s of its taps.
-    assert_only_early(play(&[(Kind::TapVeryLate, Some(0), 7, 1), (Kind::CutSite, Some(1), 51, 20)]));
+    assert_only_behind(play(&[(Kind::TapVeryLate, Some(0), 7, 1), (Kind::CutSite, Some(1), 51, 20)]));
 }
 
 #[test]
@@ -306,7 +300,6 @@ fn only_the_taps_of_a_site_that_stays_away_are_given_up_on() {
     }
 }
 
-/// No checker sees shards that go on trailing, since early exports keep the deadlines and are allowed while a tap is away.
 #[test]
 fn the_shards_catch_up_once_a_silent_tap_is_given_up_on() {
     let scenario = scenario(DEFAULT_MAX_LAG, vec![fault(&(Kind::TapStall, None, 30, 60))]);

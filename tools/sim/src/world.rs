@@ -11,7 +11,6 @@ use crosstap_cluster::state::ClusterState;
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
-use crosstap_verify::Workers;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -80,7 +79,6 @@ pub struct World<'a> {
     pub places: Places,
     pub bug: Option<Bug>,
     pub pauses: Pauses,
-    pub workers: Workers,
     pub figures: Figures,
 }
 
@@ -156,7 +154,6 @@ impl<'a> World<'a> {
             places: Places::default(),
             bug: None,
             pauses: Pauses::default(),
-            workers: Workers::default(),
             figures: Figures::default(),
         };
         let declared = (0..scenario.taps).filter(|&tap| !scenario.has_fault(tap, Kind::TapAdded));

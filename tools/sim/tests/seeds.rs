@@ -102,10 +102,8 @@ fn seeds_that_found_bugs_pass() {
     );
 }
 
-/// It cuts a site off for 20 s under an `idle-timeout` of 5 s. With short batches, chance decides whether a record ends
-/// in what that site has not committed, which no protocol can export. See journal/one-origin.md.
+/// It cuts a site off for 20 s under an `idle-timeout` of 5 s. See journal/one-origin.md.
 #[test]
-#[should_panic(expected = "LateForASite")]
 fn a_seed_with_a_site_cut_beside_a_late_tap_keeps_a_short_deadline() {
     let mut scenario = Scenario::from_seed(4_501_049);
     scenario.layout.step = SHORT_BATCH;
@@ -135,13 +133,11 @@ fn packets_from_before_a_cut_of_all_taps_are_in_the_reports_on_time() {
 
 /// The cut outlasts the deadline, and not `max-lag`. See journal/bugs/refused-within-max-lag.md.
 #[test]
-#[should_panic(expected = "LateForASite")]
 fn a_seed_with_a_long_site_cut_keeps_its_deadlines() {
     check([2_730_157].into_iter());
 }
 
 #[test]
-#[should_panic(expected = "LateForASite")]
 fn a_seed_with_a_long_site_cut_keeps_its_deadlines_with_short_batches() {
     let mut scenario = Scenario::from_seed(4_000_928);
     scenario.layout.step = SHORT_BATCH;
@@ -179,7 +175,6 @@ fn a_shard_that_is_abandoned_names_no_recorded_tap_as_missing() {
 }
 
 #[test]
-#[should_panic(expected = "us after its deadline began")]
 fn the_rarest_seeds_with_faults_in_succession_keep_their_deadlines() {
     check([6_500_676, 6_500_372, 6_500_912, 4_600_228].into_iter());
 }
@@ -191,7 +186,6 @@ fn the_rarest_seed_marks_no_record_without_need() {
 }
 
 #[test]
-#[should_panic(expected = "UncountedLateness")]
 fn the_rarest_seed_has_its_worst_delay_in_the_status() {
     check([4_700_723].into_iter());
 }

@@ -1,10 +1,9 @@
 //! Sorts records into connections by the manual's rules, without the product's code for that.
 
-use crosstap_record::{Direction, Handshake, Inferred, Path, Record, Traffic};
+use crosstap_record::{Direction, Handshake, Inferred, Record, Traffic};
 use crosstap_timing::CaptureTime;
 
 use crate::entry::key_of;
-use crate::is_behind;
 
 /// Each connection's pieces.
 pub fn connections<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Vec<&'a Record>> {
@@ -12,23 +11,10 @@ pub fn connections<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Vec
     records.sort_by_cached_key(|own| {
         (key_of(own), origin(own), own.client_isn, own.resumed_from, own.first_seen)
     });
-    let mut all: Vec<Vec<&Record>> = Vec::new();
-    for of_key in records.chunk_by(|a, b| key_of(a) == key_of(b)) {
-        let start = all.len();
-        for family in
-            of_key.chunk_by(|a, b| (Some(origin(a)), a.client_isn) == (b.resumed_from, b.client_isn))
-        {
-            let mut halves = family.iter().filter(|own| is_behind(own) && own.path == Path::OneWay);
-            let whole = halves.find_map(|half| {
-                (start..all.len()).find(|&older| all[older].iter().any(|piece| carries_on(piece, half)))
-            });
-            match whole {
-                Some(whole) => all[whole].extend(family),
-                None => all.push(family.to_vec()),
-            }
-        }
-    }
-    all
+    let follows = |a: &&Record, b: &&Record| {
+        (key_of(a), Some(origin(a)), a.client_isn) == (key_of(b), b.resumed_from, b.client_isn)
+    };
+    records.chunk_by(follows).map(<[_]>::to_vec).collect()
 }
 
 pub(crate) fn origin(record: &Record) -> CaptureTime {
@@ -40,22 +26,13 @@ pub(crate) fn by_endpoint(record: &Record) -> [&Direction; 2] {
     if record.client < record.server { [&record.c2s, &record.s2c] } else { [&record.s2c, &record.c2s] }
 }
 
-fn carries_on(piece: &Record, half: &Record) -> bool {
-    let mut directions = by_endpoint(half).into_iter().zip(by_endpoint(piece));
-    (is_behind(piece) && piece.last_seen >= half.last_seen)
-        && directions.any(|(half, next)| {
-            half.sightings > 0 && half.last_seq.is_some() && half.last_seq == next.first_seq
-        })
-}
-
 /// What summaries hold beyond the sum of the pieces' traffic. Once a handshake has succeeded, its tries in earlier
 /// pieces are ordinary packets and retransmissions.
 pub fn late_successes(connections: &[Vec<&Record>]) -> Traffic {
     let mut moved = Traffic { known: u16::MAX, ..Traffic::default() };
     let established = connections.iter().filter(|pieces| pieces.iter().any(|piece| is_established(piece)));
-    for tries in
-        established.flatten().filter(|piece| !is_established(piece)).flat_map(|piece| by_endpoint(piece))
-    {
+    let earlier = established.flat_map(|pieces| pieces.iter().take_while(|piece| !is_established(piece)));
+    for tries in earlier.flat_map(|piece| by_endpoint(piece)) {
         let [packets, retries] =
             [Inferred::Packets, Inferred::Retransmissions].map(|count| tries.signed(count).unwrap_or(0));
         moved.counts[Traffic::HANDSHAKE_PACKETS] -= packets;
@@ -76,28 +53,4 @@ fn is_established(piece: &Record) -> bool {
                 || own.spurious_retransmissions.is_some()
         }),
     }
-}
-
-/// The counts of early records that a later piece has found to be unknowable. Summaries drop them.
-pub(crate) fn void_counts(connections: &[Vec<&Record>]) -> Traffic {
-    let traffic = |piece: &Record| {
-        let mut traffic = Traffic::of(piece);
-        traffic.rotate_left(usize::from(piece.client >= piece.server));
-        traffic
-    };
-    let mut void = Traffic::default();
-    for (pieces, sender) in connections.iter().flat_map(|pieces| [(pieces, 0), (pieces, 1)]) {
-        let mut nulls = 0;
-        for piece in pieces.iter().filter(|piece| is_behind(piece) && crate::early::may_void(piece)) {
-            nulls |= !traffic(piece)[sender].known;
-        }
-        for piece in pieces.iter().filter(|piece| nulls != 0 && is_behind(piece)) {
-            let mut own = traffic(piece)[sender];
-            own.counts[Traffic::RETRANSMISSIONS] += own.counts[Traffic::HANDSHAKE_RETRIES];
-            let counts =
-                std::array::from_fn(|column| own.counts[column].max(0) * i64::from(nulls >> column & 1));
-            void.add(&Traffic { counts, ..own });
-        }
-    }
-    void
 }

@@ -12,19 +12,16 @@ const PROMISED_IDLE: Micros = Micros::from_secs(18);
 pub struct Deadline {
     /// Each timeout with the capture time from which it holds, in ascending order.
     idle_timeouts: Vec<(CaptureTime, Micros)>,
-    /// For each order: the time from which it holds, and what that list was before it.
-    earlier: Vec<(CaptureTime, Vec<(CaptureTime, Micros)>)>,
 }
 
 impl Default for Deadline {
     fn default() -> Deadline {
-        Deadline { idle_timeouts: vec![(CaptureTime::ZERO, PROMISED_IDLE)], earlier: Vec::new() }
+        Deadline { idle_timeouts: vec![(CaptureTime::ZERO, PROMISED_IDLE)] }
     }
 }
 
 impl Deadline {
     pub fn order_idle_timeout(&mut self, from: CaptureTime, idle: Micros) {
-        self.earlier.push((from, self.idle_timeouts.clone()));
         self.idle_timeouts.retain(|&(earlier, _)| earlier < from);
         self.idle_timeouts.push((from, idle));
     }
@@ -32,15 +29,6 @@ impl Deadline {
     /// How long after the watermark passed its last packet a record may reach the sink.
     pub fn allowed(&self, last_seen: CaptureTime) -> Micros {
         self.idle(last_seen) + DEADLINE - PROMISED_IDLE
-    }
-
-    /// The least that was allowed at any time. An order during a wait holds from where the shards stand, and so
-    /// changes the deadlines of records that may have been exported. No shard had a packet from after that point.
-    pub(crate) fn least_allowed(&self, last_seen: CaptureTime) -> Micros {
-        let then = |timeouts: &Vec<_>| Deadline { idle_timeouts: timeouts.clone(), earlier: Vec::new() };
-        let earlier = self.earlier.iter().filter(|(from, _)| last_seen < *from);
-        let earlier_times = earlier.map(|(_, timeouts)| then(timeouts).allowed(last_seen));
-        earlier_times.fold(self.allowed(last_seen), Ord::min)
     }
 
     /// A silence ends a record as soon as it is as long as the timeout of that moment.
@@ -68,7 +56,5 @@ mod tests {
         let allowed =
             [82, 83, 160, 180, 198].map(|second| deadline.allowed(CaptureTime::from_secs(second)) / SECOND);
         assert_eq!(allowed, [30, 52, 52, 32, 17]);
-        let least = [83, 160].map(|second| deadline.least_allowed(CaptureTime::from_secs(second)) / SECOND);
-        assert_eq!(least, [30, 52]);
     }
 }

@@ -10,6 +10,7 @@ use crosstap_record::Record;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::compare::hash;
+use crate::late::is_hurt;
 
 const BUCKET: Micros = Micros::from_millis(10);
 
@@ -23,8 +24,9 @@ pub struct PacketTimes {
 }
 
 impl PacketTimes {
-    pub fn add(&mut self, key: &FlowKey, segment: &Segment) {
-        let Segment { sender, seq, ack, len, flags, time, .. } = *segment;
+    /// The segment is due as if it had been captured at `time`.
+    pub fn add(&mut self, key: &FlowKey, segment: &Segment, time: CaptureTime) {
+        let Segment { sender, seq, ack, len, flags, .. } = *segment;
         if self.seen.insert(hash((key, sender as u8, seq, ack, len, flags.0))) {
             *self.counts.entry((time + MICROSECOND).ceil(BUCKET) - MICROSECOND).or_default() += 1;
         }
@@ -39,15 +41,26 @@ impl PacketTimes {
     }
 }
 
-/// By the path of a commit's summary: the earliest last packet among the commit's records of that minute.
+/// By the path of a commit's summary: the commit's records of that minute that can be due first.
 #[derive(Clone, Default)]
-pub struct Closings(pub(crate) BTreeMap<String, CaptureTime>);
+pub struct Closings(pub(crate) BTreeMap<String, Closing>);
+
+#[derive(Clone, Default)]
+pub(crate) struct Closing {
+    /// The earliest last packet of those without late packets.
+    pub earliest: Option<CaptureTime>,
+    pub hurt: Vec<Record>,
+}
 
 impl Closings {
     /// Takes a record with the path of its file.
     pub fn add(&mut self, path: &RecordPath, record: &Record) {
-        let summary = summary_path(layout::minute_of(record.last_seen), &path.name);
-        let earliest = self.0.entry(summary).or_insert(CaptureTime::MAX);
-        *earliest = record.last_seen.min(*earliest);
+        let closing =
+            self.0.entry(summary_path(layout::minute_of(record.last_seen), &path.name)).or_default();
+        if is_hurt(record) {
+            closing.hurt.push(record.clone());
+        } else {
+            closing.earliest = closing.earliest.into_iter().chain([record.last_seen]).min();
+        }
     }
 }

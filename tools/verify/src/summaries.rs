@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use crosstap_conntrack::Schedule;
 use crosstap_export::Labels;
 use crosstap_export::layout::{self, minute_start};
 use crosstap_export::summary::{
@@ -12,8 +13,11 @@ use crosstap_export::summary::{
 use crosstap_record::{PartialReason, Path, Record, Traffic};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::connections::{connections, late_successes, void_counts};
-use crate::{Closings, DEADLINE, Deadline, PacketTimes, Wait};
+use crate::connections::{connections, late_successes};
+use crate::entry::key_of;
+use crate::late::is_hurt;
+use crate::late::meets_other_timeouts;
+use crate::{Closings, DEADLINE, Deadline, LateTaps, PacketTimes, Wait};
 
 /// A packet's copy at another tap, or a later one at the same, may be this far from it.
 const COPIES_APART: Micros = Micros::from_secs(2);
@@ -73,10 +77,7 @@ impl Summaries {
         let records: Vec<_> = records.into_iter().collect();
         let (connections, mut all) = (connections(records.iter().copied()), Aggregate::default());
         self.minutes.values().for_each(|minute| all.merge(&total(&minute.summary)));
-        let void = BTreeMap::from_iter(Traffic::COLUMNS.into_iter().zip(void_counts(&connections).counts));
-        let differ = sums_of(&connections).into_iter().filter(|&(column, sum)| {
-            !(0..=void.get(column).copied().unwrap_or(0)).contains(&(sum - sum_of(&all, column)))
-        });
+        let differ = sums_of(&connections).into_iter().filter(|&(column, sum)| sum != sum_of(&all, column));
         differ
             .map(|(column, sum)| format!("{column}: {} in summaries, {sum} in records", sum_of(&all, column)))
             .chain(self.differences_in_missing_taps(&records, labels))
@@ -108,31 +109,61 @@ impl Summaries {
 
     /// Where any row of a minute differs. The table of servers is left out, since it is approximate.
     ///
-    /// During one of the `waits`, connections are booked as they stand. That can change their rows, paths and
-    /// times, so in those minutes only the totals must be the same, and over all of them the links' loss. That
-    /// includes each handshake and path, but for one thing: a two-way connection may be counted before all its taps have
-    /// seen it. So two connections, and one in 5,000, may change places between `symmetric` and `asymmetric`.
-    pub fn differences(&self, reference: &Summaries, waits: &[Wait]) -> Vec<String> {
-        let [own, wanted] = [self, reference].map(|one| one.rows(waits));
+    /// A minute near one of the waits, or one in which a connection with late packets runs, has only its totals compared.
+    /// Each connection must be counted in it all the same. The `records` that admit to be hurt by a late tap may change the other
+    /// totals by as much as they hold, and those of their keys in the reference. Of the rest, a two-way connection may be
+    /// counted before all its taps have seen it. So two connections, and one in 5,000, may change places between `symmetric`
+    /// and `asymmetric`.
+    pub fn differences(
+        &self,
+        reference: &Summaries,
+        late: &LateTaps,
+        records: &[&Record],
+        right: &[Record],
+    ) -> Vec<String> {
+        let LateTaps { waits, schedule, .. } = late;
+        let keys =
+            BTreeSet::from_iter(records.iter().filter(|record| is_hurt(record)).map(|record| key_of(record)));
+        let of_keys = records.iter().copied().chain(right).filter(|record| keys.contains(&key_of(record)));
+        let hurt = connections(of_keys);
+        let hurt_in = |minute: u64| {
+            let runs = move |pieces: &&Vec<&Record>| {
+                pieces.iter().any(|piece| layout::minute_of(piece.first_seen) <= minute)
+                    && pieces.iter().any(|piece| layout::minute_of(piece.last_seen) >= minute)
+            };
+            hurt.iter().filter(runs)
+        };
+        let is_near = |minute: u64| {
+            hurt_in(minute).next().is_some()
+                || waits.iter().any(|wait| wait.may_change(minute_start(minute)..minute_start(minute + 1)))
+        };
+        let [own, wanted] = [self, reference].map(|one| one.rows(waits.iter().any(Wait::is_long), is_near));
         let keys: BTreeSet<_> = own.keys().chain(wanted.keys()).collect();
         let differ = keys.into_iter().filter(|key| own.get(*key) != wanted.get(*key));
-        let rows = differ.map(|key| format!("{key} is {:?}, not {:?}", own.get(key), wanted.get(key)));
-        let counts = self.minutes.iter().filter_map(|(&minute, own)| {
-            let [own, wanted] = [own, reference.minutes.get(&minute)?].map(|one| total(&one.summary));
-            let most_swapped = 2 + sum_of(&wanted, "connections") / 5000;
-            let [symmetric, asymmetric] = [Path::Symmetric, Path::Asymmetric].map(|path| path as usize);
-            let swapped =
-                (own.paths[symmetric].0 - wanted.paths[symmetric].0).clamp(-most_swapped, most_swapped);
-            let mut paths = wanted.paths;
-            paths[symmetric].0 += swapped;
-            paths[asymmetric].0 -= swapped;
+        let mut differences = Vec::from_iter(
+            differ.map(|key| format!("{key} is {:?}, not {:?}", own.get(key), wanted.get(key))),
+        );
+        for minute in BTreeSet::from_iter(self.minutes.keys().chain(reference.minutes.keys()).copied()) {
+            let totals = [self, reference].map(|one| one.minutes.get(&minute).map(|own| total(&own.summary)));
             let time = layout::minutes_text(minute..minute + 1);
-            ((own.handshakes, own.paths) != (wanted.handshakes, paths)).then(|| {
-                let [own, wanted] = [own, wanted].map(|all| (all.handshakes, all.paths));
-                format!("the handshakes and paths of {time} are {own:?}, not {wanted:?}")
-            })
+            let found = differences_in_totals(
+                totals.map(Option::unwrap_or_default),
+                &Vec::from_iter(hurt_in(minute)),
+                schedule,
+            );
+            differences.extend(found.into_iter().map(|difference| format!("{time} has {difference}")));
+        }
+        let [own, wanted] = [self, reference].map(|one| {
+            let links = one.minutes.values().flat_map(|minute| minute.summary.tables.links.rows());
+            links.map(|(_, link)| link.lost.0).sum::<i64>()
         });
-        rows.chain(counts).collect()
+        // The links lack what is left out, and so are a tap's connections while it owes time.
+        let left_out =
+            connections(right.iter().filter(|record| waits.iter().any(|wait| wait.leaves_out(record))));
+        let slack = held_by(hurt.iter().chain(&left_out))[Traffic::LOST_BETWEEN_TAPS];
+        differences
+            .extend(((own - wanted).abs() > slack).then(|| format!("links have lost {own}, not {wanted}")));
+        differences
     }
 
     /// Where the packets and bytes differ in a minute that none of `gaps` can have changed. A later gap only
@@ -150,6 +181,7 @@ impl Summaries {
             let has_partial = || records.iter().any(|record| lacks_packets(record) && is_alive(record));
             let mut earlier = gaps.iter().filter(|gap| gap.start < span.end);
             earlier.all(|gap| gap.end <= span.start && !has_partial())
+                && !records.iter().any(|record| is_hurt(record) && is_alive(record))
         };
         let minutes: BTreeSet<_> = self.minutes.keys().chain(reference.minutes.keys()).copied().collect();
         let differs = |minute| {
@@ -170,15 +202,20 @@ impl Summaries {
         records: impl IntoIterator<Item = &'a Record>,
         packets: &PacketTimes,
         closings: &Closings,
-        deadline: &Deadline,
+        (deadline, late): (&Deadline, &LateTaps),
     ) -> Vec<Arrival> {
         // Unlike a record's, this deadline does not move with the idle timeout.
-        let counted = self.arrivals_by_minute(records).into_iter().chain(self.arrivals_of_packets(packets));
+        let counted =
+            self.arrivals_by_minute(records, late).into_iter().chain(self.arrivals_of_packets(packets));
         let counted = counted.map(|(time, arrived)| Arrival { time, arrived, allowed: DEADLINE });
-        let closed = closings.0.iter().map(|(path, &time)| Arrival {
-            time,
-            arrived: self.arrivals.get(path).copied().unwrap_or(NEVER),
-            allowed: deadline.allowed(time).max(DEADLINE),
+        let closed = closings.0.iter().flat_map(|(path, closing)| {
+            let hurt =
+                closing.hurt.iter().map(|record| (record.last_seen, late.heard_in(record, record.last_seen)));
+            hurt.chain(closing.earliest.map(|seen| (seen, seen))).map(|(seen, time)| Arrival {
+                time,
+                arrived: self.arrivals.get(path).copied().unwrap_or(NEVER),
+                allowed: deadline.allowed(seen).max(DEADLINE),
+            })
         });
         counted.chain(closed).collect()
     }
@@ -203,12 +240,13 @@ impl Summaries {
     fn arrivals_by_minute<'a>(
         &self,
         records: impl IntoIterator<Item = &'a Record>,
+        late: &LateTaps,
     ) -> Vec<(CaptureTime, CaptureTime)> {
         let (mut starts, mut end) = (BTreeMap::<u64, Vec<CaptureTime>>::new(), CaptureTime::ZERO);
         for record in records {
             end = end.max(record.last_seen);
             let minute = starts.entry(layout::minute_of(record.first_seen)).or_default();
-            minute.extend(record.resumed_from.is_none().then_some(record.first_seen));
+            minute.extend(record.resumed_from.is_none().then(|| late.heard_in(record, record.first_seen)));
         }
         let mut arrivals = Vec::new();
         for (minute, Minute { files, .. }) in &self.minutes {
@@ -221,7 +259,10 @@ impl Summaries {
                 let packets = sum_of(&all, "packets");
                 all.merge(added);
                 if sum_of(&all, "packets") > packets {
-                    arrivals.push((end.min(minute_start(minute + 1) - MICROSECOND), *arrived));
+                    arrivals.push((
+                        late.heard_from_all(end.min(minute_start(minute + 1) - MICROSECOND)),
+                        *arrived,
+                    ));
                 }
                 let reached = (sum_of(&all, "connections").max(0) as usize).clamp(known, starts.len());
                 arrivals.extend(starts[known..reached].iter().map(|&start| (start, *arrived)));
@@ -231,8 +272,8 @@ impl Summaries {
         arrivals
     }
 
-    /// Each row that is not empty, as text.
-    fn rows(&self, waits: &[Wait]) -> BTreeMap<String, String> {
+    /// Each row that is not empty, as text, but for the minutes that are `skipped`.
+    fn rows(&self, has_waited: bool, is_skipped: impl Fn(u64) -> bool) -> BTreeMap<String, String> {
         fn add<V: Merge + PartialEq + std::fmt::Debug>(
             rows: &mut BTreeMap<String, String>,
             title: String,
@@ -246,9 +287,8 @@ impl Summaries {
                 rows.insert(format!("{title} {names:?}"), format!("{row:?}"));
             }
         }
-        let (mut rows, mut lost_on_links) = (BTreeMap::new(), 0);
-        // These two come from records, and the piece after an early export can close at any later time.
-        let has_waited = waits.iter().any(Wait::is_long);
+        let mut rows = BTreeMap::new();
+        // These two come from records, and one that names a late tap can close at any later time.
         let aggregate = |row: &Aggregate| Aggregate {
             made_partial: row.made_partial * u64::from(!has_waited),
             ..row.clone()
@@ -257,19 +297,10 @@ impl Summaries {
             least_delay_us: row.least_delay_us.filter(|_| !has_waited),
             ..row.clone()
         };
-        for (&minute, Minute { summary, .. }) in &self.minutes {
+        for (&minute, Minute { summary, .. }) in
+            self.minutes.iter().filter(|(minute, _)| !is_skipped(**minute))
+        {
             let time = layout::minutes_text(minute..minute + 1);
-            if waits.iter().any(|wait| wait.may_book_early(minute_start(minute)..minute_start(minute + 1))) {
-                let all = total(summary);
-                let sums =
-                    ["connections"].iter().chain(&Traffic::COLUMNS).map(|name| (name, sum_of(&all, name)));
-                let lost: i64 = summary.tables.links.rows().iter().map(|(_, link)| link.lost.0).sum();
-                lost_on_links += lost;
-                for (name, sum) in sums.filter(|&(_, sum)| sum != 0) {
-                    rows.insert(format!("{time} {name}"), sum.to_string());
-                }
-                continue;
-            }
             for scope in SCOPES {
                 add(
                     &mut rows,
@@ -281,9 +312,50 @@ impl Summaries {
             }
             add(&mut rows, format!("{time} link"), summary, &summary.tables.links, link);
         }
-        rows.insert("the loss on links near waits".into(), lost_on_links.to_string());
         rows
     }
+}
+
+/// How one minute's totals differ by more than the `hurt` connections explain.
+fn differences_in_totals(
+    [own, wanted]: [Aggregate; 2],
+    hurt: &[&Vec<&Record>],
+    schedule: &Schedule,
+) -> Vec<String> {
+    let mut differences = Vec::new();
+    let slacks = Traffic::COLUMNS.into_iter().zip(held_by(hurt.iter().copied()));
+    let doubtful = hurt.iter().filter(|pieces| meets_other_timeouts(pieces, schedule)).count();
+    for (column, slack) in slacks.chain([("connections", doubtful as i64)]) {
+        let [own, wanted] = [&own, &wanted].map(|all| sum_of(all, column));
+        differences.extend(((own - wanted).abs() > slack).then(|| format!("{own} {column}, not {wanted}")));
+    }
+    let most_swapped = 2 + sum_of(&wanted, "connections") / 5000;
+    let [symmetric, asymmetric] = [Path::Symmetric, Path::Asymmetric].map(|path| path as usize);
+    let swapped = (own.paths[symmetric].0 - wanted.paths[symmetric].0).clamp(-most_swapped, most_swapped);
+    let mut paths = wanted.paths;
+    paths[symmetric].0 += swapped;
+    paths[asymmetric].0 -= swapped;
+    let mut counts = own.handshakes.iter().zip(&wanted.handshakes).chain(own.paths.iter().zip(&paths));
+    // Each hurt connection is there twice, as it was found and as it should be.
+    if counts.any(|(own, wanted)| 2 * (own.0 - wanted.0).abs() > hurt.len() as i64) {
+        let [own, wanted] = [own, wanted].map(|all| (all.handshakes, all.paths));
+        differences.push(format!("the handshakes and paths {own:?}, not {wanted:?}"));
+    }
+    differences
+}
+
+/// The most that these connections can have added to each of the traffic's columns.
+fn held_by<'a>(connections: impl Iterator<Item = &'a Vec<&'a Record>>) -> [i64; Traffic::COLUMNS.len()] {
+    let mut all = Traffic::default();
+    connections.flatten().flat_map(|piece| Traffic::of(piece)).for_each(|traffic| all.add(&traffic));
+    // A handshake's tries become ordinary traffic once it has succeeded.
+    all.counts[Traffic::RETRANSMISSIONS] += all.counts[Traffic::HANDSHAKE_RETRIES];
+    // A later booking can take a gap back, so that no record has it.
+    for (gaps, of) in [("gaps", Traffic::PACKETS), ("gap_bytes", Traffic::BYTES)] {
+        let column = Traffic::COLUMNS.iter().position(|&name| name == gaps).expect("it is a column");
+        all.counts[column] += all.counts[of];
+    }
+    all.counts
 }
 
 fn lacks_packets(record: &Record) -> bool {

@@ -10,8 +10,10 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime, WallTime};
 use crate::copies::{Replication, SlowDisks};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::state::{ClusterState, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit, Silence};
-use crate::worker::{Cut, Job, ShardCut, WorkCounters};
+use crate::state::{
+    ClusterState, Commit, Deadline, Debts, Delta, ObjectRef, OutboxFile, ShardCommit, Silence,
+};
+use crate::worker::{Cut, Job, ShardCut, WorkCounters, debts};
 
 /// A commit that moves at least this fast is busy, not stalled.
 const SLOWEST_BYTES_PER_US: u64 = 20;
@@ -147,6 +149,9 @@ impl InFlight {
                 open_connections: cut.open_connections,
             },
             is_whole: cut.is_whole,
+            owed: debts(&cut.ack_states).map(|(_, from)| from).min().map(|from| {
+                Debts { taps: debts(&cut.ack_states).map(|(tap, _)| tap).collect(), from }.into()
+            }),
         });
         Commit {
             id: self.id,
@@ -175,10 +180,13 @@ impl InFlight {
         let mut by_end_minute: BTreeMap<_, _> = (files.iter_mut())
             .filter_map(|file| Some((RecordPath::parse(&file.path)?.minutes.end, &mut file.deadlines)))
             .collect();
+        // A record with late packets is dated later than it was last seen.
+        let last_end = by_end_minute.keys().copied().max().unwrap_or(0);
         for &(ref span, records) in &self.counters.last_seen {
             let seen = span.start;
             if let Some(start) = start(cluster, seen)
-                && let Some((_, deadlines)) = by_end_minute.range_mut(minute_of(seen) + 1..).next()
+                && let Some((_, deadlines)) =
+                    by_end_minute.range_mut(last_end.min(minute_of(seen) + 1)..).next()
             {
                 deadlines.push(Deadline { start, silence: Silence::Since(seen), records });
             }

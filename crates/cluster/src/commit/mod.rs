@@ -5,7 +5,6 @@
 //! So they are accepted only in order, and whatever voids one voids all.
 
 mod in_flight;
-mod ration;
 #[cfg(test)]
 mod tests;
 mod timer;
@@ -19,7 +18,6 @@ use crosstap_protocol::ids::{CommitId, CommitRange, NodeId, ShardId};
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{CaptureTime, Micros, RETRY, SteadyTime, WallTime};
 use in_flight::InFlight;
-pub(crate) use ration::Ration;
 pub(crate) use timer::CommitTimer;
 
 use crate::budget::MAX_COMMITS_IN_FLIGHT;
@@ -69,14 +67,13 @@ impl Commits {
     }
 
     /// Asks the workers for a cut, after which they drop the shards in `release`.
-    pub fn start(&mut self, cx: &mut Context, epoch: u64, release: Vec<ShardId>, dates: Dates) -> CommitId {
+    pub fn start(&mut self, cx: &mut Context, epoch: u64, release: Vec<ShardId>, dates: Dates) {
         let accepted = cx.cluster.member(cx.me).last_commit;
         let last = self.in_flight.back().map_or(accepted, |commit| commit.id.sequence);
         let id = CommitId { node: cx.me, epoch, sequence: last + 1 };
         let long_chains = self.long_chains(cx);
         cx.emit(Output::ToWorker(Job::Cut { commit: id, release: release.clone(), long_chains, dates }));
         self.in_flight.push_back(InFlight::new(cx, id, release));
-        id
     }
 
     /// `assigned_version_of` names the assignment under which a shard was loaded.
@@ -135,10 +132,6 @@ impl Commits {
     /// Forgets them all. Some may still be accepted, so the node must start no other in this epoch.
     pub fn void(&mut self) {
         self.in_flight.clear();
-    }
-
-    pub fn contains(&self, id: CommitId) -> bool {
-        self.in_flight.iter().any(|commit| commit.id == id)
     }
 
     pub fn range(&self) -> Option<CommitRange> {

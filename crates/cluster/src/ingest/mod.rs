@@ -174,10 +174,6 @@ impl Ingest {
         self.turns.link_busy()
     }
 
-    pub fn are_copies_slow(&self, now: SteadyTime) -> bool {
-        self.turns.are_copies_slow(now)
-    }
-
     pub fn losses(&self) -> &LossHistory {
         &self.losses
     }

@@ -1,10 +1,10 @@
-//! How late taps and records are, as one node sees it, and what is due meanwhile.
+//! How late taps and records are, as one node sees it, and which taps it goes on without.
 
 pub mod deadlines;
 mod lag;
+mod leaves;
 mod outcomes;
-mod waits;
 
 pub(crate) use lag::LagTracker;
+pub(crate) use leaves::{Leaves, Moment};
 pub(crate) use outcomes::OutcomeWatch;
-pub(crate) use waits::{Moment, WaitStage, Waits};

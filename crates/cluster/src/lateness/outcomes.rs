@@ -79,13 +79,13 @@ impl OutcomeWatch {
                 self.handle_counters(id as TapId, &beat.counters, now);
             }
         }
-        let committed = cluster.lowest_position();
+        let (committed, settled) = (cluster.lowest_position(), cluster.lowest_settled());
         for (id, tap) in cluster.taps.iter().enumerate() {
             let reached = lags.present(now).max(lags.of(id).watermark());
             let gaps = cluster.gap(id as TapId);
             self.handle_gaps(id as TapId, reached.filter(|_| tap.is_live()), gaps, committed, now);
         }
-        let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed));
+        let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(settled));
         let sent = taps().filter_map(|(id, tap)| tap.until.or(lags.of(id).watermark()));
         let is_live = taps().any(|(_, tap)| tap.is_live());
         let sight = Sight {

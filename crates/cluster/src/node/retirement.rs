@@ -17,7 +17,7 @@ impl Node {
         let is_live = |name: &&String| {
             cluster.tap_named(name).is_some_and(|id| cluster.taps[usize::from(id)].is_live())
         };
-        let (name, position) = (admin.taps_to_retire().iter().find(is_live)?, cluster.lowest_position());
+        let (name, position) = (admin.taps_to_retire().iter().find(is_live)?, cluster.lowest_settled());
         if position == CaptureTime::ZERO {
             return None;
         }

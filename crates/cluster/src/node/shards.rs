@@ -116,11 +116,6 @@ impl Shards {
         intact
     }
 
-    /// What all the node's tables may take.
-    pub fn table_budget_bytes(&self) -> u64 {
-        (self.shard_bytes.unwrap_or(0) * self.owned.len()) as u64
-    }
-
     fn share_memory(&mut self, cx: &mut Context) {
         self.next_budget = cx.now + HEARTBEAT;
         let step_bytes = self.step_sizes.largest_bytes();
@@ -249,12 +244,13 @@ impl Shards {
             return None;
         };
         let unknown = AckState::default();
-        let refused =
-            ack_states.get(usize::from(tap)).unwrap_or(&unknown).refused(incarnation, *committed)?;
+        let ack_state = ack_states.get(usize::from(tap)).unwrap_or(&unknown);
+        let committed = ack_state.answered(*committed);
+        let refused = ack_state.refused(incarnation, committed)?;
         Some(ShardAck {
             shard,
             assigned_version: *assigned_version,
-            committed: *committed,
+            committed,
             refused,
             tier: cx.cluster.tiers().of(shard),
         })

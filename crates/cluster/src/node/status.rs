@@ -96,11 +96,12 @@ impl Node {
                 .and_then(|disk| Some(disk.fault()?.into())),
         });
         let (front, highest) =
-            (self.lags.front(cluster, self.clocks.latest(cluster, now)), cluster.highest_position());
+            (self.lags.front(cluster, self.clocks.latest(cluster, now)), cluster.highest_settled());
+        let settled = cluster.lowest_settled();
         // This node may hear a tap that the shards of others go on without.
         let is_passed_over = |id: usize, tap: &Tap| {
             let mut lags = reports().flat_map(|report| &report.lags);
-            tap.given_up >= committed.max(tap.recovered_from + MICROSECOND)
+            tap.given_up >= settled.max(tap.recovered_from + MICROSECOND)
                 && lags.any(|lag| usize::from(lag.tap) == id && lag.give_up > CaptureTime::ZERO)
         };
         let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {

@@ -1,6 +1,5 @@
 //! What a whole node makes of its parts' findings.
 
-use crosstap_conntrack::Due;
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
@@ -14,6 +13,7 @@ use super::*;
 use crate::budget::tests::cluster_with_chain;
 use crate::object::Object;
 use crate::state::{Deadline, ObjectRef, OutboxFile, Silence, SinkId};
+use crate::worker::Leave;
 use crate::worker::{Dates, Job};
 
 /// The wall clock when the node starts.
@@ -62,15 +62,17 @@ fn pass_a_second(node: &mut Node) {
     node.cx.now += SECOND;
 }
 
-/// What it tells a worker that waits.
-fn due(node: &mut Node) -> Due {
-    (node.epoch, node.progress.is_waiting) = (Some(0), true);
-    node.review_waits();
-    let due = outputs(node).find_map(|output| match output {
-        Output::ToWorker(Job::Wait(report)) => Some(report.due),
+/// How far it lets its workers go without the tap.
+fn leave(node: &mut Node) -> CaptureTime {
+    node.review_leaves();
+    let until = outputs(node).find_map(|output| match output {
+        Output::ToWorker(Job::Leaves(leaves)) => match leaves[..] {
+            [Leave::Behind { until }] => Some(until),
+            _ => None,
+        },
         _ => None,
     });
-    due.unwrap()
+    until.unwrap_or(CaptureTime::ZERO)
 }
 
 #[test]
@@ -187,9 +189,9 @@ fn records_come_due_in_a_stall_as_soon_at_a_node_whose_clock_is_behind() {
             vote(&mut node, own_behind);
             pass_a_second(&mut node);
         }
-        due(&mut node).bookings_before
+        leave(&mut node)
     });
-    assert!(right > START + 9 * SECOND);
+    assert!(right > START + (9 + 18) * SECOND);
     assert_eq!(behind, right);
 }
 
@@ -204,7 +206,7 @@ fn a_stall_brings_nothing_due_at_a_node_that_started_in_it() {
     pass_a_second(&mut node);
     let seen = stand + 10 * SECOND;
     assert!(node.lags.heard_since(seen, node.now()) > 30 * SECOND, "by what it has witnessed, that is due");
-    assert!(due(&mut node).bookings_before <= seen);
+    assert_eq!(leave(&mut node), CaptureTime::ZERO);
 }
 
 #[test]
@@ -249,7 +251,7 @@ fn a_small_node_does_not_load_a_shard_that_outgrew_it_before_it_joined() {
 #[test]
 fn a_node_without_shards_reports_no_lag_since_it_cannot_renew_it() {
     let mut node = start(ClusterState::sample(&[START]));
-    node.lags.inherit(Dates { least_lag: Some(SECOND), ..Dates::default() });
+    node.lags.inherit(Dates { least_lag: Some(SECOND), ..Dates::default() }, &node.cx.cluster, node.cx.now);
     let reported = |node: &mut Node| {
         node.report();
         let lag = |output| if let Output::Report(report) = output { Some(report.least_lag) } else { None };

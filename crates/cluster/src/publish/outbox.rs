@@ -150,17 +150,6 @@ impl Outbox {
         }
     }
 
-    /// Whether a file of the commit has yet to reach a sink that takes files.
-    pub fn awaits_upload(&self, commit: CommitId) -> bool {
-        if !self.is_cleared || self.files.values().any(|file| file.has_failed) {
-            return false;
-        }
-        let mut files = self.files.iter().filter(|(id, _)| id.commit == commit);
-        files.any(|(_, file)| {
-            !matches!(file.state, UploadState::Uploaded { .. } | UploadState::Published { .. })
-        })
-    }
-
     /// The uploads that the cluster state has yet to learn of. The caller must propose them.
     pub fn report(&mut self, now: SteadyTime) -> Vec<Publication> {
         let on_their_way = self.files.values().filter(|file| file.state.awaits_leader(now)).count();

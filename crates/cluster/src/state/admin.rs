@@ -56,7 +56,7 @@ impl ClusterState {
                     .then(|| format!("node {name} still holds shards or copies; drain it first"))
             }
             Admin::AddTaps(specs) | Admin::Replay { declared: specs, .. } => {
-                let lowest = self.lowest_position();
+                let lowest = self.lowest_settled();
                 let mut leaving = self.taps.iter().filter(|tap| tap.retired && !tap.is_over(lowest));
                 if let Some(tap) = leaving.find(|tap| specs.iter().any(|spec| spec.name == tap.spec.name)) {
                     let name = &tap.spec.name;
@@ -223,7 +223,7 @@ impl ClusterState {
 
     pub(super) fn add_taps(&mut self, mut specs: Vec<TapSpec>) {
         specs.sort_by(|a, b| a.name.cmp(&b.name));
-        let (from, lowest, declared_version) = (self.added_tap_start(), self.lowest_position(), self.version);
+        let (from, lowest, declared_version) = (self.added_tap_start(), self.lowest_settled(), self.version);
         for spec in specs {
             match self.tap_named(&spec.name) {
                 Some(id) => {
@@ -266,6 +266,7 @@ impl ClusterState {
             (shard.position, shard.chain) = (CaptureTime::ZERO, Vec::new());
         }
         self.stopped.clear();
+        self.owed.clear();
         self.last_files = Default::default();
         Arc::make_mut(&mut self.published).reset_time();
         self.settings.reset_time();

@@ -134,7 +134,11 @@ impl ClusterState {
             return self.fence(node);
         }
         self.add_missed(&commit.gaps);
-        for ShardCommit { shard, delta, is_whole, .. } in &commit.shards {
+        for ShardCommit { shard, delta, is_whole, owed, .. } in &commit.shards {
+            match owed {
+                Some(debts) => self.owed.insert(*shard, debts.clone()),
+                None => self.owed.remove(shard),
+            };
             if *is_whole {
                 self.shard_mut(*shard).chain = Vec::new();
             }
@@ -233,7 +237,7 @@ impl ClusterState {
             TapChange::Resume { feed } => {
                 let is_current =
                     tap.feed.is_some_and(|current| current.id == feed) && !tap.fenced.contains(&feed);
-                let is_over = tap.is_over(self.lowest_position());
+                let is_over = tap.is_over(self.lowest_settled());
                 if is_current && is_over && tap.can_resume(self.layout) && !self.has_live_tap() {
                     let tap = self.changed_tap_mut(id);
                     (tap.until, tap.broken) = (None, false);
@@ -291,7 +295,7 @@ impl ClusterState {
     fn turn_recording_away(&mut self, id: TapId) {
         let tap = &self.taps[usize::from(id)];
         let Some(feed) = tap.feed.filter(|feed| !feed.live && !tap.fenced.contains(&feed.id)) else { return };
-        if tap.retired || tap.is_over(self.lowest_position()) {
+        if tap.retired || tap.is_over(self.lowest_settled()) {
             return;
         }
         let until = tap.until.unwrap_or(CaptureTime::MAX).min(self.highest_position());
@@ -308,7 +312,7 @@ impl ClusterState {
         if tap.retired
             || tap.fenced.contains(&feed)
             || tap.feed.is_some_and(|current| current.id == feed)
-            || (reopens && !tap.is_over(self.lowest_position()))
+            || (reopens && !tap.is_over(self.lowest_settled()))
         {
             return;
         }

@@ -1,12 +1,14 @@
 //! The entries of the Raft log. They are stored, so variants are only ever appended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::FeedEnd;
 use crosstap_slice::CaptureSpan;
 use serde::{Deserialize, Serialize};
 
+use super::objects::Debts;
 use super::tap::BusyNote;
 use super::{ClockChange, Delta, OutboxFile, ShardFailure, SinkId};
 use crosstap_protocol::admin::AdminCommand;
@@ -113,6 +115,7 @@ pub struct Commit {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredShardCommit", into = "StoredShardCommit")]
 pub struct ShardCommit {
     pub shard: ShardId,
     /// The shard's `assigned_version` when the node loaded it.
@@ -120,6 +123,40 @@ pub struct ShardCommit {
     pub delta: Delta,
     /// Whether that needs no earlier delta.
     pub is_whole: bool,
+    pub owed: Option<Arc<Debts>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredShardCommit(ShardId, u64, Delta, StoredKind);
+
+/// The first two are encoded like the `is_whole` that earlier releases stored in its place.
+#[derive(Serialize, Deserialize)]
+enum StoredKind {
+    Changes,
+    Whole,
+    Owed { is_whole: bool, debts: Arc<Debts> },
+}
+
+impl From<StoredShardCommit> for ShardCommit {
+    fn from(StoredShardCommit(shard, assigned_version, delta, kind): StoredShardCommit) -> ShardCommit {
+        let (is_whole, owed) = match kind {
+            StoredKind::Changes => (false, None),
+            StoredKind::Whole => (true, None),
+            StoredKind::Owed { is_whole, debts } => (is_whole, Some(debts)),
+        };
+        ShardCommit { shard, assigned_version, delta, is_whole, owed }
+    }
+}
+
+impl From<ShardCommit> for StoredShardCommit {
+    fn from(ShardCommit { shard, assigned_version, delta, is_whole, owed }: ShardCommit) -> Self {
+        let kind = match owed {
+            Some(debts) => StoredKind::Owed { is_whole, debts },
+            None if is_whole => StoredKind::Whole,
+            None => StoredKind::Changes,
+        };
+        StoredShardCommit(shard, assigned_version, delta, kind)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -45,7 +45,7 @@ impl ClusterState {
             return;
         }
         // Time beyond every shard is left from before a reset.
-        let open = self.lowest_position()..self.highest_position().saturating_add(MICROSECOND);
+        let open = self.lowest_settled()..self.highest_position().saturating_add(MICROSECOND);
         for (&tap, gaps) in gaps {
             let missed = self.missed.entry(tap).or_default();
             let passed = Vec::from_iter(missed.recent.within(CaptureTime::ZERO..open.start));

@@ -44,7 +44,7 @@ use crosstap_protocol::status::{Abandoned, Membership, Totals};
 use crosstap_timing::{CaptureTime, Micros};
 pub use gaps::MissedTime;
 pub use last_files::LastFiles;
-pub use objects::{Deadline, Delta, ObjectRef, OutboxFile, Silence};
+pub use objects::{Deadline, Debts, Delta, ObjectRef, OutboxFile, Silence};
 pub use pause::Pause;
 pub use published::PublishedFiles;
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,8 @@ pub struct ClusterState {
     pub clock_orders: Arc<BTreeMap<TapId, ClockOrder>>,
     pub copies: WantedCopies,
     pub abandoned: Abandoned,
+    /// For each shard that has gone on without some tap, and still takes that tap's packets late.
+    pub owed: BTreeMap<ShardId, Arc<Debts>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,6 +155,7 @@ impl ClusterState {
             pause: Pause::default(),
             last_files: LastFiles::default(),
             clock_orders: Arc::default(),
+            owed: BTreeMap::new(),
             published: Arc::default(),
             copies: WantedCopies::default(),
             abandoned: Abandoned::default(),
@@ -226,9 +229,28 @@ impl ClusterState {
         self.shards.iter().map(|shard| shard.position).max().unwrap_or(CaptureTime::ZERO)
     }
 
+    /// Before this time, every shard has counted or refused all packets of all taps.
+    pub fn lowest_settled(&self) -> CaptureTime {
+        self.owed.values().map(|debts| debts.from).fold(self.lowest_position(), Ord::min)
+    }
+
+    /// Before this time, some shard has.
+    pub fn highest_settled(&self) -> CaptureTime {
+        let settled =
+            self.shards().map(|(id, shard)| self.owed.get(&id).map_or(shard.position, |debts| debts.from));
+        settled.max().unwrap_or(CaptureTime::ZERO)
+    }
+
+    /// The taps that some shard still takes packets from.
+    pub fn open_taps(&self) -> impl Iterator<Item = (TapId, &Tap)> {
+        let lowest = self.lowest_position();
+        let owes = |id| self.owed.values().any(|debts| debts.taps.contains(&id));
+        (0..).zip(self.taps.iter()).filter(move |&(id, tap)| !tap.is_over(lowest) || owes(id))
+    }
+
     /// Whether every tap has ended, so that no delta will be replaced.
     pub fn is_idle(&self) -> bool {
-        let lowest = self.lowest_position();
+        let lowest = self.lowest_settled();
         !self.taps.is_empty() && self.taps.iter().all(|tap| tap.is_over(lowest))
     }
 

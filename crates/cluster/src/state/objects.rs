@@ -1,6 +1,7 @@
 //! The stored objects that the cluster state refers to: the deltas of shards, and the files in the outbox.
 
 use crosstap_conntrack::Schedule;
+use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
 use crosstap_timing::{CaptureTime, Micros, WallTime};
 use serde::{Deserialize, Serialize};
@@ -63,4 +64,12 @@ impl Silence {
             Silence::Length(length) => length,
         }
     }
+}
+
+/// The taps that owe time to a shard.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Debts {
+    pub taps: Vec<TapId>,
+    /// Where the earliest of that time begins.
+    pub from: CaptureTime,
 }

@@ -18,7 +18,7 @@ impl ClusterState {
         if is_vacant {
             self.vacate(id, feed, live);
         }
-        let (lowest, highest) = (self.lowest_position(), self.highest_position());
+        let (lowest, highest) = (self.lowest_settled(), self.highest_position());
         let before = self.taps.clone();
         // A live feed turns the recordings away, so it never joins their run.
         let is_beside = |tap: &Tap| tap.feed.is_some_and(|own| own.live || !live);
@@ -60,7 +60,7 @@ impl ClusterState {
         if is_vacant {
             self.vacate(id, feed, live);
         }
-        let (lowest, version) = (self.lowest_position(), self.version);
+        let (lowest, version) = (self.lowest_settled(), self.version);
         let was_over = self.taps.iter().all(|tap| tap.is_over(lowest) || tap.is_expected());
         self.admit(id, feed, live);
         let Tap { from, until, .. } = self.taps[usize::from(id)];
@@ -77,7 +77,7 @@ impl ClusterState {
     fn vacate(&mut self, id: TapId, feed: u64, live: bool) {
         let tap = &self.taps[usize::from(id)];
         let is_new = tap.feed.is_some_and(|present| present.id != feed) && !tap.fenced.contains(&feed);
-        if is_new && !(live || self.has_live_tap() || tap.retired || tap.is_over(self.lowest_position())) {
+        if is_new && !(live || self.has_live_tap() || tap.retired || tap.is_over(self.lowest_settled())) {
             let tap = self.changed_tap_mut(id);
             (tap.until, tap.broken, tap.missing_from) = (None, false, None);
         }

@@ -123,8 +123,8 @@ impl Tap {
         self.broken && self.until.is_some_and(|until| until == layout.floor(until))
     }
 
-    /// Whether every shard is past the tap's end, given the lowest committed position.
-    pub fn is_over(&self, lowest_position: CaptureTime) -> bool {
-        self.until.is_some_and(|until| until <= lowest_position.max(self.from))
+    /// Whether every shard is past the tap's end, given how far they have all [settled](super::ClusterState::lowest_settled).
+    pub fn is_over(&self, settled: CaptureTime) -> bool {
+        self.until.is_some_and(|until| until <= settled.max(self.from))
     }
 }

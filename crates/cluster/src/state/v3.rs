@@ -85,6 +85,7 @@ impl ClusterState {
             clock_orders: Default::default(),
             copies: Default::default(),
             abandoned: Default::default(),
+            owed: Default::default(),
             taps: Arc::new(self.taps.iter().map(|tap| tap.upgrade(run_from)).collect()),
         }
     }

@@ -65,6 +65,7 @@ impl ClusterState {
             clock_orders: Default::default(),
             copies: Default::default(),
             abandoned: Default::default(),
+            owed: Default::default(),
         }
     }
 }

@@ -25,7 +25,9 @@ pub struct WorkCounters {
     pub gaps: BTreeMap<TapId, Spans>,
     /// Spans of time, each with the number of records that were last seen in it, oldest first.
     pub last_seen: Vec<(Range<CaptureTime>, u64)>,
-    /// How long one of those is at most.
+    /// Records that were last seen earlier count as if they had been then.
+    pub oldest: CaptureTime,
+    /// How long one of those spans is at most.
     bucket: Micros,
     /// A bucket also ends where a change of the timeout makes the deadlines jump.
     pub schedule: Schedule,
@@ -44,6 +46,7 @@ impl WorkCounters {
             totals: Totals::default(),
             gaps: BTreeMap::new(),
             last_seen: Vec::new(),
+            oldest: CaptureTime::ZERO,
             bucket,
             schedule: schedule.clone(),
             clock_evidence: Evidence::default(),
@@ -101,7 +104,7 @@ impl TrackerOutput for WorkCounters {
         batch.closings().for_each(|row| {
             self.totals.partial_records += u64::from(!row.partial_reasons.is_empty());
             self.totals.evicted_records += u64::from(row.ending == Ending::Evicted);
-            self.count_last_seen(row.last_seen, 1);
+            self.count_last_seen(row.last_seen.max(self.oldest), 1);
         });
     }
 }

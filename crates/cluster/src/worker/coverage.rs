@@ -1,7 +1,11 @@
 //! Which capture time each tap has covered for one shard, and so how far the shard may go.
+//!
+//! With its node's [`Leave`], a shard goes on without a tap. The tap then *owes* that time: its slices are neither acknowledged
+//! nor refused, until they come late or the tap is given up on.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
@@ -9,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::state::Tap;
 use crosstap_protocol::messages::Gaps;
 use crosstap_protocol::spans::Spans;
-use crosstap_timing::{CaptureTime, MICROSECOND};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 /// Which of a tap's slices a shard has counted and which it has refused. It is committed with the shard, and
 /// acks are made from it.
@@ -19,9 +23,29 @@ pub struct AckState {
     incarnation: u32,
     /// The time that the shard passed without that feed's slices.
     uncounted: Spans,
+    /// The shard has gone on without the tap's time from here on, and still takes it. The envelope stores it apart.
+    #[serde(skip)]
+    pub owed_from: Option<CaptureTime>,
+}
+
+/// How far shards may go without a tap's slices, and count those late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Leave {
+    #[default]
+    None,
+    /// The tap has lost time.
+    Behind { until: CaptureTime },
+    /// The tap keeps time, and has the slices before `until`. Only a shard to which it still owes time goes on without them, and
+    /// only while the debt is within `most_owed`. So a tap that gains no ground is waited for again.
+    Paying { until: CaptureTime, most_owed: Micros },
 }
 
 impl AckState {
+    /// How far the tap's slices are answered, in a shard that is committed up to `position`.
+    pub fn answered(&self, position: CaptureTime) -> CaptureTime {
+        self.owed_from.unwrap_or(position)
+    }
+
     /// Which time before `position` is refused to a feed. `None` if the feed has been replaced, since only
     /// the latest feed's state is kept.
     pub fn refused(&self, incarnation: u32, position: CaptureTime) -> Option<Spans> {
@@ -33,10 +57,15 @@ impl AckState {
     }
 }
 
+/// The taps that owe time, each with where that begins.
+pub fn debts(ack_states: &[AckState]) -> impl Iterator<Item = (TapId, CaptureTime)> {
+    (0..).zip(ack_states).filter_map(|(tap, state)| Some((tap, state.owed_from?)))
+}
+
 /// How far a shard may analyse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
-    /// Every tap has covered the time before this, or was given up on.
+    /// Every tap has covered the time before this, or was given up on, or the shard has leave to go on without it.
     Open(CaptureTime),
     /// Every tap has ended, the last one here.
     Ended(CaptureTime),
@@ -44,7 +73,7 @@ pub enum Reach {
 
 #[derive(Default)]
 pub struct Coverage {
-    /// By tap: all time before this has been received or passed.
+    /// By tap: all time before this has been received or refused.
     received: Vec<CaptureTime>,
     ack_states: Vec<AckState>,
     /// Gaps that taps have declared, and the shard has not reached yet.
@@ -52,11 +81,13 @@ pub struct Coverage {
     /// The tap that held the shard back when it was last asked.
     blocker: usize,
     passed: CaptureTime,
+    /// By tap. It is empty while there is none.
+    pub leaves: Arc<[Leave]>,
 }
 
 impl Coverage {
     pub fn new(ack_states: Vec<AckState>, position: CaptureTime) -> Coverage {
-        let received = vec![position; ack_states.len()];
+        let received = ack_states.iter().map(|state| state.answered(position)).collect();
         Coverage { received, ack_states, passed: position, ..Coverage::default() }
     }
 
@@ -65,7 +96,12 @@ impl Coverage {
         self.ack_states.resize_with(taps, AckState::default);
     }
 
-    /// Never below the shard's position.
+    /// As of the last step.
+    pub fn debts(&self) -> impl Iterator<Item = (TapId, CaptureTime)> {
+        debts(&self.ack_states)
+    }
+
+    /// Below the shard's position only if the tap owes time.
     pub fn received(&self, tap: usize) -> CaptureTime {
         self.received[tap]
     }
@@ -85,7 +121,7 @@ impl Coverage {
             return None;
         }
         if incarnation > ack_state.incarnation {
-            *ack_state = AckState { incarnation, uncounted: Spans::before(*received) };
+            *ack_state = AckState { incarnation, uncounted: Spans::before(*received), ..*ack_state };
         }
         let new = std::mem::replace(received, span.end)..span.end;
         gaps.unread.within(new.clone()).for_each(|unread| ack_state.uncounted.insert(unread));
@@ -141,12 +177,40 @@ impl Coverage {
 
     /// `None` once the tap has nothing more to give.
     fn reach_of_tap(&self, taps: &[Tap], tap: usize) -> Option<CaptureTime> {
-        let Tap { from, until, given_up, .. } = taps[tap];
-        let reach = self.received[tap].max(given_up).max(from);
-        until.is_none_or(|until| reach < until).then_some(reach)
+        let reach = self.settled(&taps[tap], tap)?;
+        // Taps that begin together wait for each other, since each may be steadily late.
+        let has_begun = || reach > taps[tap].from || joins_others(taps, &taps[tap]);
+        Some(match self.leaves.get(tap) {
+            Some(&Leave::Behind { until }) if has_begun() => reach.max(until),
+            Some(&Leave::Paying { until, most_owed }) if reach < self.passed => {
+                reach.max(until.min(reach + most_owed))
+            }
+            _ => reach,
+        })
     }
 
-    /// Goes on to `to`, with or without each tap, and names every gap on the way.
+    /// The shard takes none of the tap's slices from before this. `None` if it takes no more at all.
+    fn settled(&self, &Tap { from, until, given_up, .. }: &Tap, id: usize) -> Option<CaptureTime> {
+        Some(self.received[id].max(given_up).max(from)).filter(|&time| until.is_none_or(|until| time < until))
+    }
+
+    /// Refuses the time that is owed, and all from the shard's position up to `to`. Call it before [`pass`](Self::pass). Returns
+    /// where that time begins.
+    pub fn refuse_all(&mut self, taps: &[Tap], to: CaptureTime) -> CaptureTime {
+        let start = self.debts().map(|(_, from)| from).fold(self.passed, Ord::min);
+        for (id, tap) in taps.iter().enumerate() {
+            let state = &mut self.ack_states[id];
+            state.uncounted.insert(state.answered(self.passed)..to);
+            // What it would still owe is a gap of the shard, and not of the tap.
+            if self.settled(tap, id).is_some_and(|settled| settled < to) {
+                self.received[id] = to;
+            }
+        }
+        start
+    }
+
+    /// Goes on to `to`, with or without each tap, and names every gap on the way. All slices that it has received from before
+    /// that time must be analysed in this step.
     pub fn pass(&mut self, taps: &[Tap], to: CaptureTime, mut on_gap: impl FnMut(TapId, Range<CaptureTime>)) {
         let span = std::mem::replace(&mut self.passed, to)..to;
         // A connection that is open when a tap comes or goes has only some of that tap's packets.
@@ -176,8 +240,13 @@ impl Coverage {
             gap.start < gap.end
         });
         let mut ends_in_gaps = Vec::new();
-        for (tap, received) in self.received.iter_mut().enumerate().filter(|(_, r)| **r < to) {
-            let missed = std::mem::replace(received, to)..to;
+        for tap in 0..self.received.len() {
+            let settled = self.settled(&taps[tap], tap).map_or(to, |settled| settled.min(to));
+            self.ack_states[tap].owed_from = (settled < to).then_some(settled);
+            if self.received[tap] >= settled {
+                continue;
+            }
+            let missed = std::mem::replace(&mut self.received[tap], settled)..settled;
             self.ack_states[tap].uncounted.insert(missed.clone());
             let gap = after_end_in_gap(taps, &taps[tap], &missed);
             ends_in_gaps.extend(gap.map(|gap| (tap as TapId, gap)));
@@ -232,8 +301,8 @@ impl Coverage {
     /// The ack states as of `position`. What was received beyond it would not survive a failover.
     pub fn ack_states(&self, position: CaptureTime) -> Vec<AckState> {
         let clip = |a: &AckState| AckState {
-            incarnation: a.incarnation,
-            uncounted: a.uncounted.clipped(CaptureTime::ZERO..position),
+            uncounted: a.uncounted.clipped(CaptureTime::ZERO..a.answered(position)),
+            ..*a
         };
         self.ack_states.iter().map(clip).collect()
     }

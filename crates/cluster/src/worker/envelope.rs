@@ -2,18 +2,18 @@
 
 use bytes::Bytes;
 
-use super::{AckState, Dates, Wait};
+use super::{AckState, Dates, debts};
+use crosstap_packet::TapId;
 use crosstap_timing::CaptureTime;
 
-/// A delta is this byte, the ack states, the wait, the [`Dates`] and the end of the last pause in postcard encoding, and the tracker's changes,
-/// which a frozen shard leaves out. Format 1 has no wait and no dates. Format 2 has no held batch, and format 3 at most one and no pause.
-/// Format 4 does not say how far the taps had sealed.
-const DELTA_FORMAT: u8 = 5;
+/// A delta is this byte, the ack states, the [`Dates`], the end of the last pause and the debts in postcard encoding, and the tracker's
+/// changes, which a frozen shard leaves out. Format 1 has no dates. Format 2 has no held batch, and format 3 at most one and no pause.
+/// Format 4 does not say how far the taps had sealed. Format 5 has no debts, and two values of a wait that are no longer used.
+const DELTA_FORMAT: u8 = 6;
 
 #[derive(Default)]
 pub struct EnvelopeHeader {
     pub ack_states: Vec<AckState>,
-    pub wait: Wait,
     pub dates: Dates,
     /// The end of the last step that the shard was paused in.
     pub paused_until: CaptureTime,
@@ -24,11 +24,12 @@ impl EnvelopeHeader {
     pub fn encode(&self) -> Vec<u8> {
         let head = (
             &self.ack_states,
-            &self.wait,
+            (&self.dates.behind, self.dates.present),
             &self.dates.least_lag,
             &self.dates.held,
             self.paused_until,
             self.dates.sealed,
+            Vec::from_iter(debts(&self.ack_states)),
         );
         postcard::to_extend(&head, vec![DELTA_FORMAT]).expect("they have no unserialisable parts")
     }
@@ -47,8 +48,12 @@ impl EnvelopeHeader {
 
     fn read<'a>(&mut self, format: u8, mut rest: &'a [u8]) -> postcard::Result<&'a [u8]> {
         (self.ack_states, rest) = postcard::take_from_bytes(rest)?;
-        if format >= 2 {
-            ((self.wait, self.dates.least_lag), rest) = postcard::take_from_bytes(rest)?;
+        let Dates { behind, present, least_lag, .. } = &mut self.dates;
+        if format >= 6 {
+            ((*behind, *present, *least_lag), rest) = postcard::take_from_bytes(rest)?;
+        } else if format >= 2 {
+            ((_, *behind, *present, _, *least_lag), rest) =
+                postcard::take_from_bytes::<(Vec<TapId>, _, _, CaptureTime, _)>(rest)?;
         }
         self.dates.held.clear();
         // An `Option` is encoded like a list of none or one.
@@ -60,6 +65,14 @@ impl EnvelopeHeader {
         }
         if format >= 5 {
             (self.dates.sealed, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if format >= 6 {
+            let debts: Vec<(TapId, CaptureTime)>;
+            (debts, rest) = postcard::take_from_bytes(rest)?;
+            for (tap, from) in debts {
+                let state = self.ack_states.get_mut(usize::from(tap));
+                state.ok_or(postcard::Error::DeserializeBadEncoding)?.owed_from = Some(from);
+            }
         }
         Ok(rest)
     }

@@ -12,7 +12,7 @@ use crosstap_protocol::tier::Tiers;
 use crosstap_slice::Slice;
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{AckState, Awaited, Dates, Wait, WaitReport, WorkCounters};
+use super::{AckState, Awaited, Dates, Leave, WorkCounters};
 use crate::object::Object;
 use crate::state::{ShardMode, Tap};
 
@@ -30,10 +30,8 @@ pub enum Job {
     Budget {
         shard_bytes: usize,
     },
-    /// Export what is due, in the shards that wait for a tap or have not caught up since.
-    Wait(WaitReport),
-    /// Take no step once [`Effort::steps`] has reached this.
-    Ration(Option<u64>),
+    /// By tap. Those beyond its end have none.
+    Leaves(Arc<[Leave]>),
     LoadShard(ShardState),
     Data {
         tap: TapId,
@@ -76,7 +74,6 @@ pub enum WorkerEvent {
     Loaded {
         shard: ShardId,
         ack_states: Result<Vec<AckState>, String>,
-        wait: Wait,
         dates: Dates,
     },
     Progress(WorkerProgress),
@@ -110,10 +107,10 @@ pub struct ShardPanic {
 pub struct WorkerProgress {
     pub awaited: Awaited,
     pub changed: bool,
-    /// Whether to commit at once: the output budget is used up, records were due or are very many, or all feeds have ended.
+    /// Whether to commit at once: the output budget is used up, records are very many, or all feeds have ended.
     pub urgent: bool,
-    /// Whether a shard waits for a tap, or has not caught up since.
-    pub is_waiting: bool,
+    /// Whether a tap owes time to any shard.
+    pub is_owed: bool,
     pub load: Load,
     pub effort: Effort,
 }

@@ -9,6 +9,7 @@ mod awaited;
 mod counters;
 mod coverage;
 mod cut;
+mod dates;
 mod envelope;
 mod inspect;
 mod io;
@@ -22,14 +23,13 @@ mod tables;
 mod task;
 #[cfg(test)]
 mod tests;
-mod wait;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use awaited::Awaited;
 pub use counters::WorkCounters;
-pub use coverage::AckState;
+pub use coverage::{AckState, Leave, debts};
 pub use crosstap_conntrack::TrackerScratch;
 use crosstap_conntrack::{CaptureSpans, LostDirections, Schedule};
 use crosstap_export::Labels;
@@ -38,6 +38,7 @@ use crosstap_protocol::messages::Load;
 use crosstap_protocol::tier::Tiers;
 use crosstap_timing::CaptureTime;
 use cut::{Cutting, Gathered};
+pub use dates::Dates;
 pub use inspect::{Inspection, Inspector, NextPart, Scan, Scanned};
 pub use io::{
     Cut, Done, Effort, Job, LargeStep, ShardCut, ShardPanic, ShardState, WorkerEvent, WorkerProgress,
@@ -47,7 +48,6 @@ use shard::LoadedShard;
 use table_budget::TableBudget;
 use task::Work;
 pub use task::{Finished, Task};
-pub use wait::{Dates, Wait, WaitReport};
 
 use crate::settings::{Layout, Tuning};
 use crate::state::{ClusterState, Tap};
@@ -89,13 +89,7 @@ pub struct Workers {
     loads: VecDeque<ShardState>,
     /// Work that needs no shard.
     chores: VecDeque<Work>,
-    wait_report: WaitReport,
-    /// Shards that have yet to act on that report.
-    unreviewed: Vec<ShardId>,
-    /// How many shards are acting on it.
-    exporting: usize,
-    /// Whether the work for the next commit includes what was due.
-    has_due: bool,
+    leaves: Arc<[Leave]>,
     /// The minutes to which shards have moved for the next commit.
     minutes: BTreeSet<u64>,
     /// For the next commit.
@@ -107,8 +101,6 @@ pub struct Workers {
     progress: WorkerProgress,
     packets: u64,
     effort: Effort,
-    /// See [`Job::Ration`].
-    step_limit: Option<u64>,
     /// Whether a panic has spoilt the work since the last cut.
     has_failed: bool,
     done: VecDeque<Done>,
@@ -135,10 +127,7 @@ impl Workers {
             stepping: BTreeSet::new(),
             loads: VecDeque::new(),
             chores: VecDeque::new(),
-            wait_report: WaitReport::default(),
-            unreviewed: Vec::new(),
-            exporting: 0,
-            has_due: false,
+            leaves: Arc::default(),
             minutes: BTreeSet::new(),
             gathered: Gathered::default(),
             cutting: None,
@@ -146,7 +135,6 @@ impl Workers {
             progress: WorkerProgress::default(),
             packets: 0,
             effort: Effort::default(),
-            step_limit: None,
             has_failed: false,
             done: VecDeque::new(),
         }
@@ -162,13 +150,11 @@ impl Workers {
                 let sizes = self.shards.iter().map(|(&id, shard)| (id, shard.sizes.table_bytes));
                 self.tables = TableBudget::new(shard_bytes, self.threads, sizes);
             }
-            Job::Wait(report) => {
-                // Those that the last report did not reach are popped first.
-                let left = BTreeSet::from_iter(self.unreviewed.iter().copied());
-                self.unreviewed.splice(..0, self.shards.keys().copied().filter(|id| !left.contains(id)));
-                self.wait_report = report;
+            Job::Leaves(leaves) => {
+                self.shards.values_mut().for_each(|shard| shard.coverage.leaves = leaves.clone());
+                self.leaves = leaves;
+                self.find_ready();
             }
-            Job::Ration(limit) => self.step_limit = limit,
             Job::LoadShard(state) => self.loads.push_back(state),
             Job::Data { tap, incarnation, data } => {
                 for part in data.parts {
@@ -181,6 +167,9 @@ impl Workers {
                     shard.coverage.forget_refusals(tap, incarnation, data.settled);
                     if shard.is_ready(&self.taps) {
                         self.ready.insert((shard.position, id));
+                    } else if !self.leaves.is_empty() {
+                        // A tap that has paid is waited for again.
+                        self.ready.remove(&(shard.position, id));
                     }
                 }
             }
@@ -206,8 +195,8 @@ impl Workers {
         self.chores.push_back(Work::Free(std::mem::take(&mut self.shards).into_values().collect()));
         self.tables.clear();
         self.lost_directions = LostDirections::default();
-        (self.ready, self.stepping, self.loads, self.unreviewed, self.exporting) = Default::default();
-        (self.has_due, self.minutes, self.gathered, self.cutting, self.delta_bytes) = Default::default();
+        (self.ready, self.stepping, self.loads) = Default::default();
+        (self.minutes, self.gathered, self.cutting, self.delta_bytes) = Default::default();
         (self.boot_nonce, self.has_failed) = (boot_nonce, false);
         self.progress = self.progress_without_shards();
     }
@@ -234,20 +223,24 @@ impl Workers {
         let goes_on = !new.is_empty() || taps.iter().any(|tap| tap.until.is_none());
         self.spans = spans::of_present_run(&taps);
         (self.taps, self.labels) = (taps, labels);
-        self.ready.clear();
-        for (&id, shard) in &mut self.shards {
+        for shard in self.shards.values_mut() {
             shard.coverage.grow(self.taps.len(), shard.position);
             shard.ended &= !goes_on;
-            if shard.is_ready(&self.taps) {
-                self.ready.insert((shard.position, id));
-            }
         }
+        self.find_ready();
         // What an earlier feed has covered would be refused to the new one, and leave no gap.
         let is_overtaken =
             |&id: &usize| self.shards.values().any(|shard| shard.coverage.received(id) > self.taps[id].from);
         if new.iter().any(is_overtaken) {
             self.emit(WorkerEvent::Overtaken);
         }
+    }
+
+    fn find_ready(&mut self) {
+        let shards = self.shards.iter_mut();
+        self.ready = shards
+            .filter_map(|(&id, shard)| shard.is_ready(&self.taps).then_some((shard.position, id)))
+            .collect();
     }
 
     fn begin_cut(
@@ -271,7 +264,7 @@ impl Workers {
             encoding: 0,
             cut: Cut { shards: Vec::new(), chunks: Vec::new(), counters },
         });
-        (self.has_due, self.minutes) = Default::default();
+        self.minutes.clear();
         self.end_cut_if_complete();
     }
 
@@ -318,8 +311,7 @@ impl Workers {
         self.shards.values().for_each(|shard| shard.add_to(&mut self.progress));
         let is_large = self.gathered.records >= self.records_per_cut;
         let has_ended = self.stepping.is_empty() && self.shards.values().all(|shard| shard.ended);
-        self.progress.urgent =
-            self.progress.changed && (self.is_full() || is_large || self.has_due || has_ended);
+        self.progress.urgent = self.progress.changed && (self.is_full() || is_large || has_ended);
         self.emit(WorkerEvent::Progress(self.progress));
     }
 }

@@ -17,8 +17,6 @@ use super::{Finished, ShardPanic, ShardState, Task, WorkerEvent, Workers};
 /// What is to be done next, from the most urgent to the least.
 enum NextTask {
     Chore,
-    /// The shard acts on the latest wait report.
-    Review(ShardId),
     Delta(ShardId),
     Encode,
     Load,
@@ -36,7 +34,6 @@ impl Workers {
         loop {
             let work = match self.choose()? {
                 NextTask::Chore => self.chores.pop_front(),
-                NextTask::Review(id) => self.review(id),
                 NextTask::Delta(id) => self.delta(id),
                 NextTask::Encode => {
                     self.cutting().encoding += 1;
@@ -69,8 +66,6 @@ impl Workers {
         }
         let cutting = self.cutting.as_ref()?;
         match cutting.uncut.iter().find(|id| self.is_free(id)) {
-            // The next commit could be too late for what is due.
-            Some(id) if self.unreviewed.contains(id) && !self.is_full() => Some(NextTask::Review(*id)),
             Some(id) => Some(NextTask::Delta(*id)),
             None => cutting.gathered.outputs.last().map(|_| NextTask::Encode),
         }
@@ -90,20 +85,10 @@ impl Workers {
         if let Some(id) = oversized {
             return self.is_free(&id).then_some(NextTask::Shrink(id));
         }
-        if let Some(id) = self.unreviewed.iter().rfind(|id| self.is_free(id)) {
-            return Some(NextTask::Review(*id));
-        }
-        if self.is_ration_used_up() {
-            return None;
-        }
         let first_in = |precedence| {
             self.ready.iter().find(|(_, id)| self.tiers.precedence(*id) == precedence && self.is_free(id))
         };
         Precedence::BOTH.into_iter().find_map(first_in).map(|&(position, id)| NextTask::Step(position, id))
-    }
-
-    fn is_ration_used_up(&self) -> bool {
-        self.step_limit.is_some_and(|limit| self.effort.steps >= limit)
     }
 
     fn is_free(&self, id: &ShardId) -> bool {
@@ -149,25 +134,10 @@ impl Workers {
             self.ready.insert((step.to, id));
         }
         let budget_bytes = self.tables.allow(id);
-        self.track(id, Change::Step { step, budget_bytes, spans: self.spans.clone(), questions })
-    }
-
-    fn review(&mut self, id: ShardId) -> Option<Work> {
-        self.unreviewed.retain(|&other| other != id);
-        let shard = self.shards.get_mut(&id).expect("unreviewed shards are loaded");
-        let Some(change) = shard.plan_export(&self.wait_report) else {
-            if self.has_reviewed_all() || self.is_full() {
-                self.report_progress();
-            }
-            return None;
-        };
-        self.exporting += 1;
-        Some(self.track(id, change))
-    }
-
-    /// A shard that is busy with a long step must not hold up what is due in the others.
-    fn has_reviewed_all(&self) -> bool {
-        self.exporting == 0 && !self.unreviewed.iter().any(|id| self.is_free(id))
+        self.track(
+            id,
+            Change::Step { step: Box::new(step), budget_bytes, spans: self.spans.clone(), questions },
+        )
     }
 
     fn delta(&mut self, id: ShardId) -> Option<Work> {
@@ -202,7 +172,6 @@ impl Workers {
         self.delta_bytes -= shard.delta_bytes;
         self.ready.remove(&(shard.position, id));
         self.stepping.retain(|&(_, other)| other != id);
-        self.unreviewed.retain(|&other| other != id);
         self.tables.remove(id);
         self.chores.push_back(Work::Free(vec![shard]));
     }
@@ -248,14 +217,12 @@ impl Workers {
         result: Result<(Box<ShardTables>, EnvelopeHeader), String>,
     ) {
         let ShardState { shard: id, position, mode, .. } = state;
-        let (wait, dates) = result
-            .as_ref()
-            .map(|(_, envelope)| (envelope.wait.clone(), envelope.dates.clone()))
-            .unwrap_or_default();
+        let dates = result.as_ref().map(|(_, envelope)| envelope.dates.clone()).unwrap_or_default();
         let ack_states = result.map(|(tables, envelope)| {
             let mut shard = LoadedShard::new(id, self.layout, mode, position, tables, envelope);
             self.tables.add(id, shard.sizes.table_bytes);
             shard.coverage.grow(self.taps.len(), position);
+            shard.coverage.leaves = self.leaves.clone();
             if shard.is_ready(&self.taps) {
                 self.ready.insert((position, id));
             }
@@ -266,7 +233,7 @@ impl Workers {
             ack_states
         });
         self.emit(WorkerEvent::Progress(self.progress));
-        self.emit(WorkerEvent::Loaded { shard: id, ack_states, wait, dates });
+        self.emit(WorkerEvent::Loaded { shard: id, ack_states, dates });
     }
 
     fn handle_tracked(&mut self, tracked: TrackingResult, took: Micros) {
@@ -296,17 +263,11 @@ impl Workers {
                 let firsts = [&self.ready, &self.stepping]
                     .into_iter()
                     .filter_map(|all| all.iter().find(shares_precedence));
-                firsts.min().is_none_or(|&(position, _)| position > step.from) || self.is_ration_used_up()
+                firsts.min().is_none_or(|&(position, _)| position > step.from)
             }
             Change::Shrink { budget_bytes, .. } => {
                 self.tables.settle(id, table_bytes, budget_bytes);
                 self.tables.oversized().is_none()
-            }
-            Change::ExportDue { .. } => {
-                // Records that have closed by themselves may have been nearly due as well.
-                self.has_due |= self.shards[&id].changed && !self.is_uncut(id);
-                self.exporting -= 1;
-                self.has_reviewed_all()
             }
         };
         if is_last_of_its_kind || self.is_full() || self.gathered.records >= self.records_per_cut {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crosstap_conntrack::{CaptureSpans, Due, Question, Schedule, Stats, Tracker, TrackerScratch};
+use crosstap_conntrack::{CaptureSpans, Question, Schedule, Stats, Tracker, TrackerScratch};
 use crosstap_export::summary::PausedShard;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
@@ -55,7 +55,7 @@ pub struct Loan {
 /// Work that may close connections.
 pub enum Change {
     Step {
-        step: Step,
+        step: Box<Step>,
         budget_bytes: usize,
         spans: CaptureSpans,
         /// To be answered after the step.
@@ -63,9 +63,9 @@ pub enum Change {
     },
     /// Evicts what does not fit, without waiting for the next step.
     Shrink { position: CaptureTime, budget_bytes: usize },
-    /// Exports and books what is due although these taps have held the shard up.
-    ExportDue { due: Due, taps: Vec<TapId> },
 }
+
+type TapSlices = Vec<(TapId, Slice)>;
 
 /// Takes a shard from one position to the next.
 pub struct Step {
@@ -73,14 +73,20 @@ pub struct Step {
     /// Where the slices' time begins. There is no packet before it.
     pub start: CaptureTime,
     pub to: CaptureTime,
-    pub slices: Vec<(TapId, Slice)>,
+    pub slices: TapSlices,
+    /// The slices of earlier steps, which the shard took without them.
+    pub late: Vec<(Range<CaptureTime>, TapSlices)>,
+    /// Whether any tap owed time before this step.
+    pub was_owed: bool,
+    /// The taps that owe time after it, each with where that begins.
+    pub debts: Vec<(TapId, CaptureTime)>,
     pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// The gaps of one direction.
     pub lost_directions: Vec<(TapId, Range<CaptureTime>)>,
     /// The end of all feeds, if this reaches it.
     pub end: Option<CaptureTime>,
-    /// Whether the shard is stopped or paused, and has refused the packets of this time.
-    pub is_refused: bool,
+    /// If the shard is stopped or paused, it has refused the packets from this time on.
+    pub refused_from: Option<CaptureTime>,
     pub paused: Option<PausedShard>,
     /// The end of the last step that was paused, which may be this one. Zero if none was.
     pub paused_until: CaptureTime,
@@ -92,7 +98,8 @@ pub struct Step {
 
 impl Step {
     pub fn packets(&self) -> u64 {
-        self.slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum()
+        let all = self.late.iter().flat_map(|(_, slices)| slices).chain(&self.slices);
+        all.map(|(_, slice)| u64::from(slice.packets)).sum()
     }
 }
 
@@ -152,12 +159,13 @@ impl ShardTables {
                 self.tracker.advance(position, out);
                 out.counters.totals.records > records
             }
-            Change::ExportDue { due, taps } => self.tracker.export_due(*due, taps, out),
         };
         // Dormant connections leave no record that could be counted.
         let evicted = self.tracker.stats().evicted_dormant - evicted_dormant;
         out.counters.totals.evicted_dormant += evicted;
-        if let Change::Step { step: Step { paused: Some(paused), to, .. }, .. } = change {
+        if let Change::Step { step, .. } = change
+            && let Step { paused: Some(paused), to, .. } = &**step
+        {
             self.forget_dormant(paused.shard, *to, out);
         }
         has_changed || evicted > 0
@@ -188,25 +196,32 @@ impl ShardTables {
             out.note_gap(*tap, gap.clone());
             self.tracker.declare_lost_direction(*tap, gap.clone()).inspect(|late| out.note_late_gap(late));
         }
-        if step.is_refused {
+        if let Some(from) = step.refused_from {
             self.tracker.declare_state_lost(from..to);
         }
         if let Some(shard) = step.paused {
             out.note_pause(shard, from..to);
         }
+        out.counters.totals.packets += step.packets();
+        // The cluster has only just had these, so their records are no more overdue than the others of this step.
+        out.counters.oldest =
+            if step.late.is_empty() { CaptureTime::ZERO } else { self.schedule.silent_before(from) };
+        for (span, slices) in &step.late {
+            self.tracker.analyse_late(scratch, span.clone(), &bytes_of(slices), out);
+        }
+        self.tracker.set_owed(&step.debts);
         if !step.slices.is_empty() {
-            out.counters.totals.packets += step.packets();
-            let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
             self.tracker.clock_sampler.begin_step(step.sampled_keys);
-            self.tracker.analyse(scratch, start..to, &slices, out);
+            self.tracker.analyse(scratch, start..to, &bytes_of(&step.slices), out);
             out.counters.clock_evidence.merge(self.tracker.clock_sampler.take_evidence());
         }
-        let mut has_changed = to > from;
+        let mut has_changed = to > from || step.was_owed;
         if let Some(end) = step.end {
             has_changed |= self.sizes().open_connections() > 0;
             self.tracker.finish(if end > start { end } else { to }, out);
         }
         self.tracker.advance(to, out);
+        out.counters.oldest = CaptureTime::ZERO;
         has_changed
     }
 
@@ -221,6 +236,10 @@ impl ShardTables {
         }
         (delta.into(), matches!(extent, Extent::Whole))
     }
+}
+
+fn bytes_of(slices: &[(TapId, Slice)]) -> Vec<(TapId, &[u8])> {
+    slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect()
 }
 
 impl Loan {

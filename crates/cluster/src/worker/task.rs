@@ -146,7 +146,9 @@ impl Task {
                 });
                 let (step_start, packets, slices) = match &mut change {
                     Change::Step { step, .. } => {
-                        (step.start, step.packets(), std::mem::take(&mut step.slices))
+                        let packets = step.packets();
+                        step.late = Vec::new();
+                        (step.start, packets, std::mem::take(&mut step.slices))
                     }
                     _ => Default::default(),
                 };

@@ -235,7 +235,7 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
             let commit = Commit {
                 id,
                 state_version: cluster.version,
-                shards: vec![ShardCommit { shard, assigned_version, delta, is_whole }],
+                shards: vec![ShardCommit { shard, assigned_version, delta, is_whole, owed: None }],
                 released: Vec::new(),
                 files: Vec::new(),
                 totals: Default::default(),
@@ -254,8 +254,8 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
     }
     turn(&mut cluster, &|worker| pass_minute(worker, 0));
     cluster.administer_now(Admin::ResumeShards);
-    let wait = WaitReport { behind: vec![(0, minute_start(1))], awaited: vec![0], ..WaitReport::default() };
-    assert_eq!(turn(&mut cluster, &|worker| worker.handle(Job::Wait(wait.clone()))), 1);
+    let commit_without_a_step = |worker: &mut Workers| worker.shard(ShardId(0)).changed = true;
+    assert_eq!(turn(&mut cluster, &commit_without_a_step), 1);
     assert_eq!(cluster.member(COMMIT.node).last_commit, 3);
     assert_eq!(turn(&mut cluster, &|_| ()), 1, "the frozen connection is lost");
 }

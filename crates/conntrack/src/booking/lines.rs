@@ -44,15 +44,6 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
             && self.conn.first_seen().floor(MINUTE) == self.conn.last_seen().floor(MINUTE)
     }
 
-    /// No packet that has yet to be booked or counted is earlier than this.
-    #[inline]
-    pub fn unbooked_since(&self) -> Option<CaptureTime> {
-        match self.reasons.counted() {
-            Counted::No => Some(self.conn.first_seen()),
-            _ => self.conn.baseline().map(|_| line(self.conn.last_seen())),
-        }
-    }
-
     /// Whether the entry has packets to book from before the period of `now`.
     #[inline]
     pub fn is_overdue(&self, now: CaptureTime) -> bool {

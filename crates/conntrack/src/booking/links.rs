@@ -33,7 +33,7 @@ impl BookedLinks {
     ) {
         let client = if record.client < record.server { Side::Low } else { Side::High };
         let is_left_out = period.scope == Some(PartialScope::OwnTaps);
-        let had_gap = &|tap, since| marks.has_gap(tap, since..now);
+        let had_gap = &|tap, since| marks.has_gap(tap, record, since..now);
         let direction = |sender, own: &Direction, traffic: &Traffic| {
             let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
             let counts_loss = own.lost_between_taps.is_some();

@@ -144,21 +144,6 @@ impl<'a> Bookkeeper<'a> {
         now: CaptureTime,
     ) {
         let can_wait = now < entry.count_line() && entry.conn.connection().is_some();
-        self.book_open(entry, before, now, can_wait);
-    }
-
-    /// Books an open entry up to `now`, and counts it however young it is.
-    pub fn book_all<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now: CaptureTime) {
-        self.book_open(entry, None, now, false);
-    }
-
-    fn book_open<const N: usize, S: Tracked>(
-        &mut self,
-        entry: &mut Entry<N, S>,
-        before: Option<&Baseline>,
-        now: CaptureTime,
-        can_wait: bool,
-    ) {
         let record = entry.record(self.time.rules());
         let own = if before.is_none() { entry.booked(&record, self.baselines) } else { None };
         let whole = self.whole_scope(&entry.conn, &record, now);
@@ -291,7 +276,7 @@ impl<'a> Bookkeeper<'a> {
         record: &Record,
         now: CaptureTime,
     ) -> Option<PartialScope> {
-        self.marks.scope(conn, record, self.whole_since(conn, record)..now)
+        self.marks.scope(conn, record, self.whole_since(conn, record)..now, self.time)
     }
 
     /// A later piece's record is partial if any piece before it was, which would leave a connection out for good,
@@ -312,7 +297,20 @@ impl<'a> Bookkeeper<'a> {
     ) -> Option<PartialScope> {
         let booked = record.first_seen.saturating_add(baseline.age);
         let since = booked.saturating_sub(SHOWS_WITHIN + Micros::from_narrow(record.rtt_max_us.unwrap_or(0)));
-        self.marks.scope(conn, record, since.max(self.whole_since(conn, record))..now)
+        self.marks.scope(conn, record, since.max(self.whole_since(conn, record))..now, self.time)
+    }
+
+    /// Called before a late packet makes an entry begin at `first_seen`. If that is in another minute, so is its count.
+    pub fn backdate<const N: usize>(&mut self, entry: &mut Entry<N, Full>, first_seen: CaptureTime) {
+        let is_first_piece = entry.conn.connection.silent_since().is_none();
+        if is_first_piece
+            && first_seen.floor(MINUTE) < entry.conn.first_seen().floor(MINUTE)
+            && matches!(entry.reasons.counted(), Counted::As(_))
+            && let Some(booked) = self.withdraw(entry, self.time.horizon())
+        {
+            entry.reasons.set_counted(Counted::No);
+            entry.conn.baseline = Some(self.store_baseline(&booked, self.time.clock()));
+        }
     }
 
     /// Takes back an entry's count, and returns what it has booked.

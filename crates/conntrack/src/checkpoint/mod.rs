@@ -8,12 +8,14 @@
 //! | outages | all of them |
 //! | skipped tunnels | from version 4 on: all their spans |
 //! | clock moves | from version 5 on: all that are kept |
+//! | owed time | from version 6 on: all debts |
 //! | filter | the generations that changed |
 //! | IPv4 | the other changed compact and full entries, whole; from version 3 on the new blocks of `brief`; then key and sibling id of those that left early |
 //! | IPv6 | the same |
 //! | dormant | from version 2 on: see `dormant` |
 //! | early exports | from version 3 on: see `early` |
 //! | closed connections | from version 6 on: see `closed` |
+//! | late keys | from version 6 on: see `late_keys` |
 //!
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
 //! this module only promises not to panic on it.
@@ -58,6 +60,7 @@ impl Tracker {
         let TrackerState { time, marks, filter, removals, patches, .. } = &self.state;
         176 + marks.delta_bytes_estimate()
             + marks.closed.delta_bytes_estimate(time.silent_before(time.horizon()))
+            + marks.late_keys.delta_bytes_estimate(time.silent_before(time.horizon()))
             + patches.log_bytes()
             + filter.changed_bytes()
             + self.state.dormant.delta_bytes_estimate(removals.start(), time)
@@ -110,6 +113,7 @@ impl Tracker {
         dormant.put(needed_from, time, out);
         early.put(needed_from, horizon, out);
         marks.closed.put(needed_from, horizon, out);
+        marks.late_keys.put(needed_from, horizon, out);
     }
 }
 

@@ -56,9 +56,15 @@ impl Tracker {
         state.time = Timeline::at(state.time.schedule().clone(), newest.horizon, newest.clock);
         (state.evicted, state.removals) = (newest.evicted, Removals::since(newest.clock));
 
+        let marks = FeedMarks::take(&mut { newest.body }, newest.version, &state.time, &state.hasher);
+        state.marks = marks.ok_or(RestoreError::Damaged)?;
+
         let overdue_before = state.time.silent_before(newest.horizon);
-        let mut gone =
-            (Gone::before(overdue_before), Gone::before(overdue_before), GoneDormant::new(&state.time));
+        let mut gone = (
+            Gone::before(overdue_before),
+            Gone::before(overdue_before),
+            GoneDormant::new(&state.time, state.marks.settled(&state.time)),
+        );
         let patches: Vec<_> = headers.iter().filter_map(|header| header.patches).collect();
         let patches = SortedPatches::of(&patches).ok_or(RestoreError::Damaged)?;
         for (age, header) in headers.iter().rev().enumerate() {
@@ -78,10 +84,7 @@ impl Tracker {
         gone: &mut (Gone<12>, Gone<36>, GoneDormant<'a>),
     ) -> Option<()> {
         let (input, state) = (&mut &*header.body, &mut self.state);
-        let marks = FeedMarks::take(input, header.version, &state.time)?;
-        if is_newest {
-            state.marks = marks;
-        }
+        FeedMarks::take(input, header.version, &state.time, &state.hasher)?;
         let (time, then) = (&state.time, state.time.schedule().at(header.horizon));
         state.filter.load(input, time.delta_lifetime(), |until| time.moved_deadline(until, then))?;
         let numbering = header.patches.as_ref().map(StoredPatches::numbering);
@@ -99,6 +102,7 @@ impl Tracker {
         }
         if header.version >= 6 {
             state.marks.closed.load(input, header.horizon, is_newest)?;
+            state.marks.late_keys.load(input, header.horizon)?;
         }
         input.is_empty().then_some(())
     }

@@ -34,6 +34,9 @@ impl Dormant {
     /// Evicts the longest silent ones, strays first and then attempts, until they have freed `wanted_bytes` or are down to
     /// `kept_bytes`. False if there was none to evict.
     pub fn evict(&mut self, wanted_bytes: usize, kept_bytes: usize, time: &Timeline) -> bool {
+        if self.evict_overtaken(wanted_bytes) {
+            return true;
+        }
         let bytes = wanted_bytes.min(self.table_bytes().saturating_sub(kept_bytes));
         let count = self.len();
         if bytes == 0 || count == 0 {
@@ -70,8 +73,8 @@ impl Dormant {
     /// Evicts until every table has a slot for one more, whatever the budget allows.
     #[inline]
     pub(super) fn make_room(&mut self, time: &Timeline) {
-        while self.tables().iter().any(|table| table.is_full()) {
-            self.evict(self.table_bytes() / FULL_SHARE, 0, time);
+        while self.all_tables().any(|table| table.is_full()) {
+            self.evict(self.memory_bytes() / FULL_SHARE, 0, time);
         }
     }
 
@@ -180,9 +183,16 @@ mod tests {
         let key = [10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1];
         let entry = &Entry { key, sibling_id: 0, reasons: Default::default(), conn: Full::new(connection) };
         let (hash, record, window) = (hasher.hash(&key), &entry.record(&rules), NOW..NOW + SECOND);
-        let closed =
-            Closed { entry, hash, cause: CloseCause::Idle, record, own_ending: record.ending, window };
-        dormant.handle_closed(&closed, None, &mut FeedMarks::default(), &time);
+        let closed = Closed {
+            entry,
+            hash,
+            cause: CloseCause::Idle,
+            record,
+            own_ending: record.ending,
+            window,
+            settled: NOW,
+        };
+        dormant.handle_closed(&closed, None, &mut FeedMarks::new(hasher.clone()), &time);
 
         assert_eq!(dormant.len() as u64 + dormant.evicted(), u64::from(PAGES) + 1);
         assert!((1..u64::from(PAGES) / 50).contains(&dormant.evicted()), "{}", dormant.evicted());

@@ -4,6 +4,7 @@
 //! eviction or an outage may have hidden one, the record that could have resumed it is marked as partial.
 
 mod eviction;
+mod late;
 pub(crate) mod stored;
 
 use std::ops::Range;
@@ -31,6 +32,7 @@ const SWEEP: Micros = Micros::from_micros(1 << 22);
 const ESTABLISHED: usize = 0;
 const ATTEMPTS: usize = 1;
 const STRAYS: usize = 2;
+const OVERTAKEN: usize = 3;
 
 pub(crate) struct Dormant {
     established: DormantTable,
@@ -38,6 +40,8 @@ pub(crate) struct Dormant {
     attempts: DormantTable,
     /// They resume like established connections. They are apart so that a flood of them is evicted first.
     strays: DormantTable,
+    /// Those that cannot resume, but have closed while a tap owed time. Only late packets find them.
+    overtaken: DormantTable,
     /// How many were evicted over the shard's whole life.
     evicted: u64,
     /// Covers the last packets of all evicted connections that could resume, dormant or not, except attempts.
@@ -66,11 +70,12 @@ pub(crate) struct Recall {
 
 impl Dormant {
     pub fn new(hasher: KeyHasher) -> Dormant {
-        let (established, attempts, strays, evicted_attempts) = Default::default();
+        let (established, attempts, strays, overtaken, evicted_attempts) = Default::default();
         Dormant {
             established,
             attempts,
             strays,
+            overtaken,
             evicted: 0,
             evicted_seen: CaptureTime::ZERO..CaptureTime::ZERO,
             evicted_rivals_until: CaptureTime::ZERO,
@@ -99,11 +104,14 @@ impl Dormant {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.table_bytes() + self.evicted_attempts.memory_bytes() + self.scratch.capacity()
+        self.table_bytes()
+            + self.overtaken.memory_bytes()
+            + self.evicted_attempts.memory_bytes()
+            + self.scratch.capacity()
     }
 
     pub fn earliest_exposure(&self) -> CaptureTime {
-        let entries = self.tables().into_iter().flat_map(DormantTable::entries);
+        let entries = self.all_tables().flat_map(DormantTable::entries);
         entries.map(|entry| entry.exposed_since()).min().unwrap_or(CaptureTime::MAX)
     }
 
@@ -116,10 +124,18 @@ impl Dormant {
         marks: &mut FeedMarks,
         time: &Timeline,
     ) {
-        if can_resume(&closed.entry.conn, closed.record, time) {
+        let may_resume = can_resume(&closed.entry.conn, closed.record, time);
+        if may_resume {
             self.fall_silent(closed, standing, time);
         } else if matches!(closed.cause, CloseCause::Idle | CloseCause::Evicted) {
             self.leave_trace(closed, marks, time);
+        }
+        let Record { c2s, s2c, last_seen, .. } = closed.record;
+        if marks.owed.concerns(c2s.taps.iter().chain(&s2c.taps).copied(), *last_seen)
+            && closed.cause == CloseCause::Idle
+            && !(may_resume && is_wanted(*last_seen, time))
+        {
+            self.remember(closed, OVERTAKEN, standing, time);
         }
     }
 
@@ -133,7 +149,7 @@ impl Dormant {
     ) {
         let Closed { entry, hash, cause, record, .. } = *closed;
         match cause {
-            CloseCause::Idle => self.remember(closed, standing, time),
+            CloseCause::Idle => self.remember(closed, table_of(&entry.conn, record), standing, time),
             CloseCause::Evicted => {
                 if entry.conn.read(time.rules(), Connection::may_retry_handshake) {
                     self.note_evicted_attempt(hash, record.last_seen);
@@ -152,11 +168,11 @@ impl Dormant {
     fn remember<const N: usize, S: Tracked>(
         &mut self,
         closed: &Closed<N, S>,
+        kind: usize,
         standing: Option<Standing>,
         time: &Timeline,
     ) {
         let Closed { entry, record, .. } = *closed;
-        let kind = table_of(&entry.conn, record);
         let rules = time.rules();
         self.keep(closed, kind, time, |out| {
             let key = flow_key(&entry.key);
@@ -188,8 +204,8 @@ impl Dormant {
         let near_end = time.silent_before(record.last_seen)..window.end;
         if is_end_in_doubt
             && !entry.conn.is_half_open()
-            && marks.has_outage(window.clone())
-            && !marks.has_outage(near_end)
+            && marks.has_outage(hash, window.clone())
+            && !marks.has_outage(hash, near_end)
         {
             let kind = if entry.conn.is_stray() { STRAYS } else { ESTABLISHED };
             match record.ending {
@@ -210,16 +226,17 @@ impl Dormant {
     ) {
         let Closed { entry, hash, record, .. } = *closed;
         let (exposure, last_seen) = (exposure(&entry.conn, record, time), record.last_seen);
-        let is_wanted = time.forgotten_before(time.deadline(last_seen)) <= last_seen;
-        if !is_wanted || last_seen < swept_before(time)[kind] {
+        if kind != OVERTAKEN
+            && (!is_wanted(last_seen, time) || last_seen < swept_before(time, closed.settled)[kind])
+        {
             return;
         }
         self.make_room(time);
-        let Dormant { established, attempts, strays, scratch, .. } = self;
+        let Dormant { established, attempts, strays, overtaken, scratch, .. } = self;
         scratch.clear();
         DormantEntry::put((&entry.key, entry.sibling_id), last_seen, exposure, scratch, put_state);
         let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
-        let table = &mut [established, attempts, strays][kind];
+        let table = &mut [established, attempts, strays, overtaken][kind];
         table.insert(dormant, None, &self.hasher);
         table.limit_key(&entry.key, hash, &self.hasher);
     }
@@ -335,9 +352,13 @@ impl Dormant {
         Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since }
     }
 
+    /// No late packet can come from before `settled`.
     #[inline]
-    pub fn sweep(&mut self, time: &Timeline) {
-        let [established, attempts, strays] = swept_before(time);
+    pub fn sweep(&mut self, time: &Timeline, settled: CaptureTime) {
+        if self.overtaken.len() > 0 {
+            self.overtaken.forget_before(time.silent_before(settled), &self.hasher);
+        }
+        let [established, attempts, strays] = swept_before(time, settled);
         self.established.forget_before(established, &self.hasher);
         self.attempts.forget_before(attempts, &self.hasher);
         self.strays.forget_before(strays, &self.hasher);
@@ -362,6 +383,12 @@ fn table_of(conn: &impl Tracked, record: &Record) -> usize {
     }
 }
 
+/// Whether the resume window leaves any time for a connection that was `last_seen` then.
+#[inline]
+fn is_wanted(last_seen: CaptureTime, time: &Timeline) -> bool {
+    time.forgotten_before(time.deadline(last_seen)) <= last_seen
+}
+
 /// Whether a connection is worth remembering. `record` is its own.
 #[inline]
 fn can_resume(conn: &impl Tracked, record: &Record, time: &Timeline) -> bool {
@@ -371,10 +398,10 @@ fn can_resume(conn: &impl Tracked, record: &Record, time: &Timeline) -> bool {
 }
 
 /// By table, nothing is held that was last seen before these times. They follow from
-/// the horizon alone, so a restored tracker holds the same.
+/// what is stored, so a restored tracker holds the same.
 #[inline]
-fn swept_before(time: &Timeline) -> [CaptureTime; 3] {
-    let swept = time.horizon().floor(SWEEP);
+fn swept_before(time: &Timeline, settled: CaptureTime) -> [CaptureTime; 3] {
+    let swept = settled.floor(SWEEP);
     let forgotten_before = time.forgotten_before(swept);
     let attempts = forgotten_before.max(swept.saturating_sub(MAX_RETRY_SILENCE));
     [forgotten_before, attempts, forgotten_before]

@@ -9,6 +9,7 @@
 //! | established | the time before which earlier deltas' entries are void; those that resumed; the entries |
 //! | attempts | the same |
 //! | strays | from version 3 on: the same; then the time that evictions cover without the strays that were alone |
+//! | overtaken | from version 6 on: the same |
 
 use std::collections::BTreeSet;
 
@@ -29,7 +30,7 @@ impl Dormant {
 
     /// `since` is when the last delta was taken.
     pub fn delta_bytes_estimate(&self, since: CaptureTime, time: &Timeline) -> usize {
-        let Dormant { established, attempts, strays, evicted_attempts, .. } = self;
+        let evicted_attempts = &self.evicted_attempts;
         let elapsed = time.horizon().saturating_since(since);
         let rewritten = elapsed.share_of(time.rules().idle_timeout).min(1.0);
         let of_table = |table: &DormantTable| {
@@ -38,35 +39,42 @@ impl Dormant {
                 + table.changes.resumed.len()
                 + (stored_bytes as f64 * rewritten) as usize
         };
-        128 + of_table(established) + of_table(attempts) + of_table(strays) + evicted_attempts.changed_bytes()
+        138 + self.all_tables().map(of_table).sum::<usize>() + evicted_attempts.changed_bytes()
     }
 
     /// Appends its part of a delta, which makes those before `needed_from` needless.
     pub fn put(&mut self, needed_from: CaptureTime, time: &Timeline, out: &mut Vec<u8>) {
-        let Dormant { established, attempts, strays, evicted, evicted_seen, evicted_attempts, .. } = self;
+        let Dormant {
+            established, attempts, strays, overtaken, evicted, evicted_seen, evicted_attempts, ..
+        } = self;
         put(out, [*evicted]);
         put_times(out, [evicted_seen.start, evicted_seen.end]);
         evicted_attempts.put(time.delta_lifetime().end, out);
-        for table in [established, attempts, strays] {
+        let put_table = |table: &mut DormantTable, out: &mut Vec<u8>| {
             let Changes { resumed, evicted_before, .. } = std::mem::take(&mut table.changes);
             put_times(out, [evicted_before]);
             put_with_length(out, |out| out.extend_from_slice(&resumed));
             put_with_length(out, |out| table.store_due(needed_from, time.horizon(), out));
-        }
+        };
+        [established, attempts, strays].into_iter().for_each(|table| put_table(table, out));
         put_times(out, [self.evicted_rivals_until]);
+        put_table(overtaken, out);
     }
 }
 
 /// The dormant entries that the deltas read so far have made void in all earlier ones.
 pub(crate) struct GoneDormant<'a> {
     /// By table: those last seen before these times.
-    before: [CaptureTime; 3],
-    resumed: BTreeSet<&'a [u8]>,
+    before: [CaptureTime; 4],
+    /// With their tables. Late packets can make a piece that has the name of the one that it resumes.
+    resumed: BTreeSet<(usize, &'a [u8])>,
 }
 
 impl<'a> GoneDormant<'a> {
-    pub fn new(time: &Timeline) -> Self {
-        GoneDormant { before: swept_before(time), resumed: BTreeSet::new() }
+    pub fn new(time: &Timeline, settled: CaptureTime) -> Self {
+        let [established, attempts, strays] = swept_before(time, settled);
+        let before = [established, attempts, strays, time.silent_before(settled)];
+        GoneDormant { before, resumed: BTreeSet::new() }
     }
 
     /// Reads the part of the delta that was taken at `stored`, in `version`.
@@ -79,7 +87,7 @@ impl<'a> GoneDormant<'a> {
         time: &Timeline,
     ) -> Option<()> {
         if stored < time.silent_before(time.horizon()) {
-            self.before = [CaptureTime::MAX; 3];
+            self.before = [CaptureTime::MAX; 4];
         }
         let [evicted] = take(input)?;
         let [from, until] = take_times(input)?;
@@ -94,6 +102,9 @@ impl<'a> GoneDormant<'a> {
         if version >= 3 {
             self.load_table(input, 2, stored, &mut dormant.strays, &dormant.hasher)?;
             [rivals_until] = take_times(input)?;
+        }
+        if version >= 6 {
+            self.load_table(input, 3, stored, &mut dormant.overtaken, &dormant.hasher)?;
         }
         dormant.evicted_rivals_until = dormant.evicted_rivals_until.max(rivals_until);
         Some(())
@@ -112,12 +123,12 @@ impl<'a> GoneDormant<'a> {
         while !entries.is_empty() {
             let entry = DormantEntry::take(&mut entries)
                 .filter(|entry| !entry.is_gone() && entry.last_seen() < CaptureTime::MAX)?;
-            if entry.last_seen() >= self.before[kind] && !self.resumed.contains(entry.name) {
+            if entry.last_seen() >= self.before[kind] && !self.resumed.contains(&(kind, entry.name)) {
                 table.insert(entry, Some(stored), hasher);
             }
         }
         while !resumed.is_empty() {
-            self.resumed.insert(take_name(&mut resumed)?);
+            self.resumed.insert((kind, take_name(&mut resumed)?));
         }
         self.before[kind] = self.before[kind].max(evicted_before);
         Some(())

@@ -8,29 +8,33 @@ mod closed;
 pub(crate) mod early;
 pub(crate) mod exposure;
 pub(crate) mod late;
+mod late_keys;
 mod outages;
+pub(crate) mod owed;
 mod skipped_tunnels;
 pub(crate) mod unwatched;
 
 use std::borrow::Cow;
 use std::ops::Range;
 
-use crosstap_packet::{Side, TapId};
+use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Path, Record, Taps};
 use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::clock_moves::ClockMoves;
 use self::closed::ClosedConnections;
+use self::late_keys::LateKeys;
 use self::outages::{FeedOutages, Outage};
+use self::owed::OwedTime;
 use self::skipped_tunnels::TunnelTimes;
 use self::unwatched::{CaptureSpans, Exposure, Unwatched};
 use crate::schedule::timeline::Timeline;
 use crate::table::entry::{Entry, Tracked, only_reason};
+use crate::table::hash::KeyHasher;
 
 /// All that was missing from a shard's feeds, for as long as it can affect a record. Each window that it is asked
 /// about ends at or after the horizon.
-#[derive(Default)]
 pub(crate) struct FeedMarks {
     outages: FeedOutages,
     /// The times in which a tap has shown one direction only. They leave that direction unwatched.
@@ -39,9 +43,17 @@ pub(crate) struct FeedMarks {
     unwatched: Unwatched,
     pub clock_moves: ClockMoves,
     pub closed: ClosedConnections,
+    pub owed: OwedTime,
+    pub late_keys: LateKeys,
 }
 
 impl FeedMarks {
+    pub fn new(hasher: KeyHasher) -> FeedMarks {
+        let (outages, lost_directions, tunnels, unwatched, clock_moves, closed, owed) = Default::default();
+        let late_keys = LateKeys::new(hasher);
+        FeedMarks { outages, lost_directions, tunnels, unwatched, clock_moves, closed, owed, late_keys }
+    }
+
     /// Says that `tap` may have missed packets. Without a tap, it is the shard's own state that is lost.
     pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<CaptureTime>, time: &Timeline) {
         self.outages.declare(Outage { tap, start: interval.start, end: interval.end }, time.horizon());
@@ -66,6 +78,12 @@ impl FeedMarks {
         self.tunnels.declare(interval, time.horizon());
     }
 
+    /// No packet from before this is still to come.
+    #[inline]
+    pub fn settled(&self, time: &Timeline) -> CaptureTime {
+        self.owed.start().map_or(time.horizon(), |start| start.min(time.horizon()))
+    }
+
     pub fn set_spans(&mut self, spans: &CaptureSpans, time: &Timeline) {
         self.unwatched = Unwatched::new(spans.clone(), 2 * time.rules().max_skew);
     }
@@ -82,18 +100,30 @@ impl FeedMarks {
     }
 
     /// Forgets what no connection can overlap any more. `dormant` gives the earliest exposure of the dormant ones.
+    /// It looks once in an idle timeout, and returns whether it has.
     #[inline]
-    pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) {
-        self.outages.forget(time, dormant);
+    pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) -> bool {
+        self.outages.forget(time, dormant)
+    }
+
+    /// Whether the key with this `hash` has lacked packets in `window`, or has had them late. Owed time does not count yet.
+    #[inline]
+    pub fn has_outage(&mut self, hash: u64, window: Range<CaptureTime>) -> bool {
+        let since = window.start;
+        self.outages.overlap(window) || self.late_keys.taps_by_hash(hash, since).next().is_some()
+    }
+
+    /// Whether a connection may lack what `tap` showed of it in `window`, or has had that late.
+    pub fn has_gap(&self, tap: TapId, record: &Record, window: Range<CaptureTime>) -> bool {
+        self.owed.of_tap(tap).is_some_and(|from| from < window.end)
+            || self.late_taps(record, window.start).any(|late| late == tap)
+            || self.outages.has_gap(tap, window)
     }
 
     #[inline]
-    pub fn has_outage(&mut self, window: Range<CaptureTime>) -> bool {
-        self.outages.overlap(window)
-    }
-
-    pub fn has_gap(&self, tap: TapId, window: Range<CaptureTime>) -> bool {
-        self.outages.has_gap(tap, window)
+    fn late_taps(&self, record: &Record, since: CaptureTime) -> impl Iterator<Item = TapId> {
+        let key = self.late_keys.has_any(since).then(|| FlowKey::of(record.client, record.server)).flatten();
+        key.into_iter().flat_map(move |(key, _)| self.late_keys.taps(&key, since))
     }
 
     /// Whether a gap at `tap` marks a connection that it picks up at `now`.
@@ -113,6 +143,16 @@ impl FeedMarks {
         {
             return None;
         }
+        if self.late_keys.has_any(CaptureTime::ZERO) {
+            let since = window.start.min(tries_since(bare.first_seen, time));
+            if self.late_keys.has_any(since) && self.late_keys.taps(&bare.key, since).next().is_some() {
+                return None;
+            }
+        }
+        let is_owed = self.owed.start().is_some();
+        if is_owed && (!self.owed.are_all_before(until) || self.owed.concerns(bare.all_taps(), seen.1)) {
+            return None;
+        }
         let is_after_gap = self.may_hide_tries(bare.first_seen, window.clone(), time);
         let (of_outages, gaps) = self.outages.during(window);
         bare.shape.partial_reasons.0 |= of_outages.0;
@@ -120,7 +160,11 @@ impl FeedMarks {
         if is_after_gap {
             bare.shape.partial_reasons.insert(PartialReason::AfterGap);
         }
-        Some(gaps)
+        if !is_owed {
+            return Some(gaps);
+        }
+        bare.shape.partial_reasons.insert(PartialReason::TapBehind);
+        Some(self.owed.with_gaps(gaps))
     }
 
     /// Whether an outage before `window`, or a capture's late start, may have hidden earlier tries of a handshake.
@@ -135,7 +179,7 @@ impl FeedMarks {
         if self.unwatched.late_start().is_none() && self.outages.is_empty() {
             return false;
         }
-        let since = time.silent_before(time.tried_since(began)) + MICROSECOND;
+        let since = tries_since(began, time) + MICROSECOND;
         let has_begun =
             self.unwatched.late_start().is_some_and(|instant| (since..=window.start).contains(&instant));
         (has_begun || self.outages.has_ended(since, window)) && time.resumable_since(began) < began
@@ -158,7 +202,11 @@ impl FeedMarks {
         if self.may_hide_tries(began(record), window.clone(), time) {
             reasons.insert(PartialReason::AfterGap);
         }
-        let missing = self.add_reasons(conn, record, window, &mut reasons);
+        let mut behind = Vec::from_iter(self.owed.before(window.end).map(|(tap, _)| tap));
+        if self.late_keys.has_any(CaptureTime::ZERO) {
+            behind.extend(self.late_taps(record, window.start.min(tries_since(began(record), time))));
+        }
+        let missing = self.add_reasons(conn, record, (window, behind), &mut reasons);
         if !missing.is_empty() {
             record.missing_taps = Taps::from_slice(&missing);
         }
@@ -191,16 +239,27 @@ impl FeedMarks {
     }
 
     /// The scope of a connection's own `record` if only the outages in `window` counted.
+    ///
+    /// Owed time is mostly paid, and a booking that proves incomplete is then revised. So it counts only for a connection
+    /// at that tap, and for one that has had packets in that time and closes.
     #[inline]
     pub fn scope(
         &mut self,
         conn: &impl Tracked,
         record: &Record,
         window: Range<CaptureTime>,
+        time: &Timeline,
     ) -> Option<PartialScope> {
         let mut reasons =
             PartialReasons(record.partial_reasons.0 & !only_reason(PartialReason::EarlierTapGap).0);
-        let missing = self.add_reasons(conn, record, window, &mut reasons);
+        let counts = |&(tap, from): &(TapId, CaptureTime)| {
+            let earlier = conn.connection().map_or(&[][..], Connection::earlier_taps);
+            [&record.c2s.taps[..], &record.s2c.taps, earlier].iter().any(|taps| taps.contains(&tap))
+                || (record.last_seen >= from && window.end >= time.deadline(record.last_seen))
+        };
+        let owing = self.owed.before(window.end).filter(counts).map(|(tap, _)| tap);
+        let behind = Vec::from_iter(owing.chain(self.late_taps(record, window.start)));
+        let missing = self.add_reasons(conn, record, (window, behind), &mut reasons);
         record.partial_scope_under(reasons, &missing)
     }
 
@@ -209,18 +268,24 @@ impl FeedMarks {
         self.lost_directions.during(window).1
     }
 
-    /// Adds to `reasons` those of the outages, skipped tunnels and unwatched time in `window`. Returns the missing taps.
+    /// Adds to `reasons` those of the outages, skipped tunnels and unwatched time in `window`, and of the taps that
+    /// were `behind`. Returns the missing taps.
     #[inline]
     fn add_reasons(
         &mut self,
         conn: &impl Tracked,
         record: &Record,
-        window: Range<CaptureTime>,
+        (window, behind): (Range<CaptureTime>, Vec<TapId>),
         reasons: &mut PartialReasons,
     ) -> Cow<'_, [TapId]> {
         let is_own = |tap: &TapId| record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap);
         let (of_outages, gaps) = self.outages.during(window.clone());
         reasons.0 |= of_outages.0;
+        let mut gaps = Cow::from(gaps);
+        if !behind.is_empty() {
+            reasons.insert(PartialReason::TapBehind);
+            gaps = joined(&gaps, behind).into();
+        }
         // A later piece's counts also depend on the taps that saw only the pieces before it.
         if let Some(piece) = conn.connection().filter(|_| record.resumed_from.is_some())
             && piece.earlier_taps().iter().any(|tap| !is_own(tap) && gaps.binary_search(tap).is_ok())
@@ -237,7 +302,7 @@ impl FeedMarks {
         let (is_outside_a_span, one_sided) =
             (self.unwatched.touches(exposure), self.lost_directions.during(window.clone()).1);
         if !is_outside_a_span && one_sided.is_empty() {
-            return gaps.into();
+            return gaps;
         }
         // Beside a gap, a tap of its own among the missing would read as having had that gap, and reports would
         // leave the record out.
@@ -247,16 +312,16 @@ impl FeedMarks {
         if spares_own {
             missing.retain(|tap| !is_own(tap));
         }
-        missing.extend_from_slice(gaps);
-        missing.sort_unstable();
-        missing.dedup();
         reasons.insert(PartialReason::Unwatched);
-        missing.into()
+        joined(&gaps, missing).into()
     }
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.outages.memory_bytes() + self.lost_directions.memory_bytes() + self.closed.memory_bytes()
+        self.outages.memory_bytes()
+            + self.lost_directions.memory_bytes()
+            + self.closed.memory_bytes()
+            + self.late_keys.memory_bytes()
     }
 
     pub fn delta_bytes_estimate(&self) -> usize {
@@ -264,6 +329,7 @@ impl FeedMarks {
             + self.lost_directions.stored_bytes()
             + self.tunnels.stored_bytes()
             + self.clock_moves.stored_bytes()
+            + self.owed.stored_bytes()
     }
 
     /// Appends its part of a delta. The captures' spans are not stored.
@@ -272,12 +338,15 @@ impl FeedMarks {
         self.tunnels.put(out);
         self.clock_moves.put(out);
         self.lost_directions.put(out);
+        self.owed.put(out);
     }
 
     /// Reads its part of a delta of `version`.
-    pub fn take(input: &mut &[u8], version: u8, time: &Timeline) -> Option<FeedMarks> {
-        let mut marks =
-            FeedMarks { outages: FeedOutages::take(input, time.horizon())?, ..FeedMarks::default() };
+    pub fn take(input: &mut &[u8], version: u8, time: &Timeline, hasher: &KeyHasher) -> Option<FeedMarks> {
+        let mut marks = FeedMarks {
+            outages: FeedOutages::take(input, time.horizon())?,
+            ..FeedMarks::new(hasher.clone())
+        };
         marks.outages.begin_round(time.clock());
         if version >= 4 {
             marks.tunnels = TunnelTimes::take(input, time.horizon())?;
@@ -285,6 +354,9 @@ impl FeedMarks {
         if version >= 5 {
             marks.clock_moves = ClockMoves::take(input)?;
             marks.lost_directions = FeedOutages::take(input, time.horizon())?;
+        }
+        if version >= 6 {
+            marks.owed = OwedTime::take(input)?;
         }
         Some(marks)
     }
@@ -294,4 +366,18 @@ impl FeedMarks {
 #[inline]
 fn began(record: &Record) -> CaptureTime {
     record.resumed_from.unwrap_or(record.first_seen)
+}
+
+/// Packets from this time on may have been earlier tries of a handshake that `began` then.
+#[inline]
+fn tries_since(began: CaptureTime, time: &Timeline) -> CaptureTime {
+    time.silent_before(time.tried_since(began))
+}
+
+/// In order, and without repeats.
+fn joined(taps: &[TapId], more: impl IntoIterator<Item = TapId>) -> Vec<TapId> {
+    let mut all = Vec::from_iter(taps.iter().copied().chain(more));
+    all.sort_unstable();
+    all.dedup();
+    all
 }

@@ -110,12 +110,12 @@ impl FeedOutages {
 
     /// Forgets the outages that no open, dormant or future connection can overlap. Every open connection has had a
     /// packet within the idle timeout, so a round of that length sees them all. `dormant` gives the earliest
-    /// exposure of the dormant ones.
+    /// exposure of the dormant ones. Returns whether a round has ended.
     #[inline]
-    pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) {
+    pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) -> bool {
         let horizon = time.horizon();
         if horizon < time.deadline(self.round_start) {
-            return;
+            return false;
         }
         let since = self.round_exposure.min(horizon);
         // Even while nothing is remembered: a longer resume window may follow, and will look this far back.
@@ -127,6 +127,7 @@ impl FeedOutages {
         self.outages.shrink_to_fit();
         self.cached = CachedOverlap::default();
         self.begin_round(time.clock());
+        true
     }
 
     pub fn begin_round(&mut self, clock: CaptureTime) {

@@ -170,6 +170,8 @@ impl TrackerState {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use crosstap_packet::{Flags, Segment, Side};
     use crosstap_record::{Booking, Record, RecordBatch, TrackerOutput};
     use crosstap_tcp::Rules;
@@ -178,9 +180,9 @@ mod tests {
 
     use super::*;
     use crate::marks::early::EarlyExports;
+    use crate::marks::owed::OwedTime;
     use crate::schedule::timeline::Timeline;
     use crate::table::hash::KeyHasher;
-    use crate::table::paged::Table;
     use crate::track::outlet::RecordOutlet;
 
     const START: CaptureTime = CaptureTime::from_secs(6_000);
@@ -233,7 +235,7 @@ mod tests {
             max_skew: *[10, 700].choose(rng).unwrap() * MILLISECOND,
         };
         let half_open = handshake(rng, &rules);
-        let (mut entry, now) = (
+        let (entry, now) = (
             EarlyExports::default().brief_entry(&[10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1], half_open),
             half_open.last_seen() + MICROSECOND,
         );
@@ -249,23 +251,18 @@ mod tests {
             1 => state.marks.declare_skipped_tunnels(gap..gap + SECOND, &state.time),
             _ => {}
         }
+        if rng.random_ratio(1, 3) {
+            let debt = |_| (rng.random_range(0..8), now + MILLISECOND * rng.random_range(0..20_000));
+            state.marks.owed = OwedTime::of(Vec::from_iter(BTreeMap::from_iter((0..2).map(debt))));
+        }
+        if rng.random_ratio(1, 5) {
+            state.marks.late_keys.insert(state.hasher.hash(&entry.key), rng.random_range(0..8), gap);
+        }
         let (cause, mut seen) = (
             *[CloseCause::Idle, CloseCause::EndOfFeed, CloseCause::Evicted].choose(rng).unwrap(),
             Seen::default(),
         );
         let is_closed = RecordOutlet::with(&mut seen, |out| {
-            let due @ [exports, _] = [(); 2].map(|()| rng.random_ratio(1, 3));
-            state.early.begin_export(&[rng.random_range(0..8)], &state.time);
-            if is_short_cut {
-                let Some(counted) = state.export_narrow(&entry, due, out) else { return false };
-                entry.reasons.set_counted(counted);
-            } else {
-                let mut table = Table::default();
-                table.push(entry);
-                state.export_wide(&mut table, 0, due, out);
-                entry = table.swap_remove(0);
-            }
-            state.early.end_export(if exports { now } else { CaptureTime::ZERO });
             if is_short_cut {
                 return state.close_if_plain(&entry, cause, out);
             }

@@ -82,9 +82,12 @@ impl Tracker {
         self.v4.close_before(cutoff, CloseCause::Idle, state, out);
         self.v6.close_before(cutoff, CloseCause::Idle, state, out);
         state.baselines.free(horizon);
-        state.filter.forget(horizon);
-        state.dormant.sweep(&state.time);
-        state.marks.forget(&state.time, || state.dormant.earliest_exposure());
+        let settled = state.marks.settled(&state.time);
+        state.filter.forget(settled);
+        state.dormant.sweep(&state.time, settled);
+        if state.marks.forget(&state.time, || state.dormant.earliest_exposure()) {
+            self.forget_late_keys();
+        }
     }
 }
 

@@ -3,9 +3,9 @@
 pub(crate) mod batch;
 mod brief;
 mod closing;
-pub(crate) mod due;
 mod eviction;
 mod expiry;
+mod late;
 mod outlet;
 mod patching;
 mod periods;

@@ -5,6 +5,7 @@
 //! is incomplete, that decision may be wrong, so the others' records must be partial too.
 
 mod flood;
+mod late;
 mod streak;
 
 use arrayvec::ArrayVec;
@@ -45,6 +46,17 @@ struct Taint {
     exposed_since: Option<CaptureTime>,
 }
 
+type Sightings<'a> = ArrayVec<Sighting<'a>, { SegmentBatch::MAX_KEY_SEGMENTS }>;
+
+/// Lists `packets` by their times, unless they lie in lanes.
+#[inline(always)]
+fn list_in_order<'a>(packets: &KeyPackets<'a>, sightings: &mut Sightings<'a>) {
+    if let KeyPackets::Segments(segments) = *packets {
+        sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
+        sightings.sort_by_key(|(_, segment)| segment.time);
+    }
+}
+
 impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     pub fn look_up(
@@ -67,11 +79,8 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Takes the key's packets in one batch.
     #[inline(always)]
     pub fn absorb_packets(&mut self, packets: KeyPackets) {
-        let mut sightings = ArrayVec::<Sighting, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
-        if let KeyPackets::Segments(segments) = packets {
-            sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
-            sightings.sort_by_key(|(_, segment)| segment.time);
-        }
+        let mut sightings = Sightings::new();
+        list_in_order(&packets, &mut sightings);
         // A key in lanes is too long to be brief, but may continue a connection that was.
         if self.slots.is_empty()
             && self.store.absorb_brief((self.key, self.hash), &sightings, self.slots, self.state)
@@ -405,13 +414,14 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     fn may_follow_outage(&mut self, since: CaptureTime, now: CaptureTime) -> bool {
         let earliest = self.state.time.silent_before(self.state.time.resumable_since(since));
-        self.state.marks.has_outage(earliest..now.saturating_add(MICROSECOND))
+        self.state.marks.has_outage(self.hash, earliest..now.saturating_add(MICROSECOND))
     }
 
     #[inline]
     fn taint_since(&mut self, since: CaptureTime, member: usize, now: CaptureTime) -> Option<Taint> {
         let reasons = self.reasons(member);
-        let touched = self.state.marks.has_outage(self.state.time.silent_before(since)..now + MICROSECOND);
+        let touched =
+            self.state.marks.has_outage(self.hash, self.state.time.silent_before(since)..now + MICROSECOND);
         ((touched || !reasons.is_empty()) && !self.has_expired(member, now))
             .then_some(Taint { reasons, exposed_since: touched.then_some(since) })
     }

@@ -34,8 +34,8 @@ pub(crate) struct TrackerState {
 
 impl TrackerState {
     pub fn new(time: Timeline, hasher: KeyHasher) -> TrackerState {
-        let (marks, early, baselines, filter, removals, patches) = Default::default();
-        let dormant = Dormant::new(hasher.clone());
+        let (early, baselines, filter, removals, patches) = Default::default();
+        let (marks, dormant) = (FeedMarks::new(hasher.clone()), Dormant::new(hasher.clone()));
         TrackerState { time, hasher, marks, early, baselines, dormant, filter, evicted: 0, removals, patches }
     }
 
@@ -67,7 +67,9 @@ impl TrackerState {
         let closed_at = cause.closed(record.last_seen, &self.time);
         let window = exposure::window(&entry.conn, &record, closed_at, &self.time);
 
-        let closed = Closed { entry, hash, cause, record: &record, own_ending, window: window.clone() };
+        let settled = self.marks.settled(&self.time);
+        let closed =
+            Closed { entry, hash, cause, record: &record, own_ending, window: window.clone(), settled };
         let counted = self.bookkeeper(out).handle_closed(&closed);
         self.dormant.handle_closed(&closed, counted, &mut self.marks, &self.time);
 

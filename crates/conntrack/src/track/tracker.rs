@@ -6,7 +6,7 @@ use crosstap_clocks::KeySampler;
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::LateGap;
 use crosstap_tcp::Rules;
-use crosstap_timing::{CaptureTime, ClockMove};
+use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND};
 
 use super::state::TrackerState;
 use crate::marks::late::late_gap;
@@ -127,14 +127,21 @@ impl Tracker {
     /// returns what their readers must [join to them](crosstap_record::Record::mark_late).
     pub fn declare_gap(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
         self.state.marks.declare_outage(Some(tap), interval.clone(), &self.state.time);
-        late_gap(tap, interval, &self.state.time)
+        self.late_gap(tap, interval)
     }
 
     /// Says that `tap` may have missed one direction during `interval`. What it showed still counts. Otherwise it is like
     /// [`declare_gap`](Self::declare_gap).
     pub fn declare_lost_direction(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
         self.state.marks.declare_lost_direction(tap, interval.clone(), &self.state.time);
-        late_gap(tap, interval, &self.state.time)
+        self.late_gap(tap, interval)
+    }
+
+    /// The records that have left while the tap owed that time name it already.
+    fn late_gap(&self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
+        let owed_from = self.state.marks.owed.of_tap(tap);
+        let was_owed = owed_from.is_some_and(|from| from <= interval.start.saturating_add(MICROSECOND));
+        late_gap(tap, interval, &self.state.time).filter(|_| !was_owed)
     }
 
     /// Says what time each tap's capture covers. A capture's start must be given before any packet is analysed, and its

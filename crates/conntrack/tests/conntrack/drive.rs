@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crosstap_conntrack::{Due, Period, Rules, Schedule, Tracker, TrackerOutput, TrackerScratch};
+use crosstap_conntrack::{Period, Rules, Schedule, Tracker, TrackerOutput, TrackerScratch};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::{Booking, LinkBooking, Record, RecordBatch};
 use crosstap_slice::{Encoder, Grid, Sharding};
@@ -26,6 +26,8 @@ pub struct Shard {
     budget_bytes: usize,
     scratch: TrackerScratch,
 }
+
+type Analysis = fn(&mut Tracker, &mut TrackerScratch, Range<CaptureTime>, &[(TapId, &[u8])], &mut Collect);
 
 struct Collect<'a>(&'a mut Vec<Record>, &'a mut Sums, &'a mut usize);
 
@@ -72,6 +74,22 @@ impl Shard {
     }
 
     pub fn analyse(&mut self, step: Range<CaptureTime>, sightings: &[Sighting]) {
+        self.analyse_by(
+            |tracker, scratch, step, slices, out| tracker.analyse(scratch, step, slices, out),
+            step,
+            sightings,
+        );
+    }
+
+    pub fn analyse_late(&mut self, step: Range<CaptureTime>, sightings: &[Sighting]) {
+        self.analyse_by(
+            |tracker, scratch, step, slices, out| tracker.analyse_late(scratch, step, slices, out),
+            step,
+            sightings,
+        );
+    }
+
+    fn analyse_by(&mut self, analyse: Analysis, step: Range<CaptureTime>, sightings: &[Sighting]) {
         let mut by_tap: BTreeMap<TapId, Vec<Packet>> = BTreeMap::new();
         sightings.iter().for_each(|&(tap, packet)| by_tap.entry(tap).or_default().push(packet));
         let mut encoder = Encoder::default();
@@ -80,12 +98,8 @@ impl Shard {
             .map(|(&tap, packets)| (tap, encoder.encode(packets, step.start).to_vec()))
             .collect();
         let slices: Vec<_> = encoded.iter().map(|(tap, bytes)| (*tap, &bytes[..])).collect();
-        self.tracker.analyse(
-            &mut self.scratch,
-            step,
-            &slices,
-            &mut Collect(&mut self.records, &mut self.sums, &mut self.batched),
-        );
+        let out = &mut Collect(&mut self.records, &mut self.sums, &mut self.batched);
+        analyse(&mut self.tracker, &mut self.scratch, step, &slices, out);
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
     }
 
@@ -100,10 +114,6 @@ impl Shard {
     pub fn advance(&mut self, horizon: CaptureTime) {
         self.tracker.advance(horizon, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
-    }
-
-    pub fn export_due(&mut self, due: Due, taps: &[TapId]) -> bool {
-        self.tracker.export_due(due, taps, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched))
     }
 
     pub fn commit(&mut self, horizon: CaptureTime) {

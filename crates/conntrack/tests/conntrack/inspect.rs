@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_conntrack::{Due, Inspector, ScanCursor};
+use crosstap_conntrack::{Inspector, ScanCursor};
 use crosstap_packet::{Flags, FlowKey, Side};
 use crosstap_record::{Ending, PartialReason, Record};
-use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
+use crosstap_timing::{MICROSECOND, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Shard, assert_same, end_of, sorted, steps};
@@ -111,16 +111,12 @@ fn an_ending_is_shown_only_once_it_was_seen() {
 }
 
 #[test]
-fn a_connection_that_was_exported_early_is_shown_whole_with_the_marks_of_its_records() {
+fn an_open_connection_is_shown_with_the_taps_that_owe_time() {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     shard.tracker.declare_gap(4, START..START + MS);
+    shard.tracker.set_owed(&[(5, START)]);
     shard.feed(&at_one_tap(ends.establish(START, MS)));
-    assert!(
-        shard.export_due(Due { records_before: START + 100 * MS, bookings_before: CaptureTime::ZERO }, &[5])
-    );
-    assert_eq!(open(&mut shard, None), shard.records);
-    shard.feed(&at_one_tap([ends.data(START + SECOND)]));
     let [record] = &open(&mut shard, None)[..] else { panic!("one is open") };
-    assert_eq!((record.c2s.bytes, record.resumed_from, &record.missing_taps[..]), (200, None, &[4, 5][..]));
+    assert_eq!(record.missing_taps[..], [4, 5]);
     assert!(record.partial_reasons.iter().eq([PartialReason::TapGap, PartialReason::TapBehind]));
 }

@@ -2,11 +2,12 @@
 
 use crosstap_conntrack::{Rules, Tracker};
 use crosstap_packet::{Flags, Packet, Segment};
-use crosstap_record::Direction;
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_record::{Direction, Inferred};
+use crosstap_timing::{CaptureTime, Micros, SECOND};
+use crosstap_verify::is_behind;
 
-use crate::drive::Shard;
-use crate::traffic::at_one_tap;
+use crate::drive::{Shard, sightings_in, steps};
+use crate::traffic::{at_one_tap, generated};
 use crate::{DEFAULTS, MS};
 
 /// Seven deltas of `full,scale=0.000002,taps=6,duration=14s`, each after its length. They have patches, vantages and
@@ -85,4 +86,21 @@ fn deltas_of_0_8_0_give_the_sums_that_it_restored_itself() {
         records.iter().map(|record| u64::from(record.rtt_samples)).sum(),
     ];
     assert_eq!(found, [20, 108, 14_427, 12_526, 8_380_141, 7_793_584, 584, 151, 1, 370_657_546_443, 366]);
+}
+
+/// That release waited for a tap, and exported 140 records early, at 8 s and at 12 s. The sums are those that it went on to.
+#[test]
+fn connections_that_0_8_0_exported_early_go_on_in_later_pieces() {
+    let mut shard = restored(include_bytes!("version-5-early.deltas"), RULES);
+    let sightings = generated("full,scale=0.000002,taps=6,duration=24s");
+    for (step, sightings) in steps(&sightings, 2 * SECOND).filter(|(step, _)| step.start >= END) {
+        shard.analyse(step.clone(), sightings);
+        shard.commit(step.end);
+    }
+    let records = shard.finish(END + 12 * SECOND);
+    let directions = records.iter().flat_map(|record| [&record.c2s, &record.s2c]);
+    assert_eq!((records.len(), sightings_in(&records)), (143, 13_441));
+    assert_eq!(directions.map(|own| own.signed(Inferred::Packets).unwrap()).sum::<i64>(), 11_600);
+    assert!(records.iter().all(|record| is_behind(record) == record.resumed_from.is_some()));
+    assert_eq!(records.iter().filter(|record| is_behind(record)).count(), 68);
 }

@@ -27,6 +27,11 @@ pub fn runs(bytes: &[u8], step: Range<CaptureTime>) -> impl Iterator<Item = Run<
     runs.into_iter()
 }
 
+/// Shows `visit` the key of each of a slice's runs, at least once.
+pub fn for_each_key(bytes: &[u8], mut visit: impl FnMut(FlowKey)) {
+    _ = read_entries(bytes, |key, _| visit(key));
+}
+
 /// One key's packets in a slice.
 pub struct Run<'a> {
     pub key: FlowKey,

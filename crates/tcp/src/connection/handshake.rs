@@ -21,7 +21,7 @@ impl FullState {
     }
 
     /// The client's side. Of two sides that sent a SYN, it is the one that answered with a SYN-ACK, or else the first.
-    pub(super) fn client(&self) -> Option<Side> {
+    pub(crate) fn client(&self) -> Option<Side> {
         let showing =
             |what| [Side::Low, Side::High].into_iter().filter(move |&side| self.pair(side).0.has(what));
         showing(SeenFlags::SYN)

@@ -23,6 +23,13 @@ impl FullState {
         record
     }
 
+    /// Call it only if the `client` is known.
+    #[inline]
+    pub(crate) fn client_isn(&self, client: Side) -> u32 {
+        let (client, server) = self.pair(client);
+        if client.has(SeenFlags::SYN) { client.stream.start.0 } else { (server.first_ack - 1).0 }
+    }
+
     /// A record and its directions are large. They are not copied if each is built as its function's last expression.
     fn own_record(&self, key: &FlowKey) -> Record {
         let known_client = self.client();
@@ -67,10 +74,7 @@ impl FullState {
             client: key.endpoint(side),
             server: key.endpoint(side.other()),
             roles_guessed: known_client.is_none(),
-            client_isn: known_client.map(|_| match client.has(SeenFlags::SYN) {
-                true => client.stream.start.0,
-                false => (server.first_ack - 1).0,
-            }),
+            client_isn: known_client.map(|_| self.client_isn(side)),
             first_seen: self.first,
             last_seen: self.last,
             handshake,

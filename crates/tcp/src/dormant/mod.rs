@@ -12,7 +12,7 @@ mod outlook;
 mod pieces;
 mod record;
 
-use crosstap_packet::{FlowKey, Segment, Side, TapId};
+use crosstap_packet::{Flags, FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, Record, Standing};
 use crosstap_timing::{CaptureTime, ShortMicros};
 
@@ -21,7 +21,7 @@ use self::origin::{ConnectionOrigin, get_side_rtts, put_side_rtts};
 use crate::connection::{FullState, SeenFlags};
 use crate::rtt::RttEstimate;
 use crate::stored::{StateReader, Stored};
-use crate::{Connection, Rules};
+use crate::{Connection, LateClaim, Rules};
 
 pub use self::count::EarlierCount;
 pub use self::half::{Revival, StreamStanding};
@@ -62,6 +62,31 @@ impl DormantState<'_> {
     /// Whether [`resume`](Self::resume) would give a piece.
     pub fn is_resumed_by(self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
         self.check(tap, segment, rules, &mut false).is_some()
+    }
+
+    /// As [`Connection::late_claim`], with the piece that a late segment would begin. That has yet to take it.
+    pub fn late_claim(self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<(LateClaim, Connection)> {
+        let piece = self.wake(segment.time, Detail::All)?;
+        let began = piece.resumed()?.origin.first.min(self.last_seen);
+        Some((piece.claim_during(began..=self.last_seen, tap, segment, rules)?, piece))
+    }
+
+    /// The same for a segment from its silence that does not resume it, although its numbers are near. An earlier piece of late
+    /// segments leaves them ahead of the rest.
+    pub fn late_claim_by_numbers(
+        self,
+        tap: TapId,
+        segment: &Segment,
+        rules: &Rules,
+    ) -> Option<(LateClaim, Connection)> {
+        let mut is_near = false;
+        if self.check(tap, segment, rules, &mut is_near).is_some()
+            || !is_near
+            || segment.flags.any(Flags::SYN)
+        {
+            return None;
+        }
+        Some((LateClaim::NEAR, self.wake(segment.time, Detail::All)?))
     }
 
     fn check(self, tap: TapId, segment: &Segment, rules: &Rules, is_in_doubt: &mut bool) -> Option<()> {
@@ -160,6 +185,11 @@ impl Connection {
     /// Why the pieces before this one were partial, apart from outages.
     pub fn inherited_reasons(&self) -> PartialReasons {
         self.resumed().map_or_else(PartialReasons::default, |resumed| resumed.origin.reasons)
+    }
+
+    /// The first packet of all its pieces.
+    pub(crate) fn began(&self) -> CaptureTime {
+        self.resumed().map_or(self.first_seen(), |resumed| resumed.origin.first.min(self.first_seen()))
     }
 
     /// The last packet of the piece before this one.

@@ -15,7 +15,7 @@ pub struct ConnectionOrigin {
     pub(super) first: CaptureTime,
     pub client: Side,
     /// `None` if the roles are guessed.
-    pub(super) client_isn: Option<u32>,
+    pub(crate) client_isn: Option<u32>,
     /// A piece builds on those before it, so it shares their doubts.
     pub(super) reasons: PartialReasons,
 }

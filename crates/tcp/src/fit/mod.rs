@@ -6,6 +6,7 @@
 //! penalty for each reason to doubt. [`Siblings`] gives the segment to the connection with the lowest cost.
 
 mod discontinuity;
+mod late;
 mod siblings;
 pub mod timestamps;
 mod unclaimed;
@@ -22,6 +23,7 @@ use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
 use crate::sequence::Stream;
 
 pub use self::discontinuity::Resemblance;
+pub use self::late::LateClaim;
 pub use self::siblings::Siblings;
 pub use self::unclaimed::Unclaimed;
 

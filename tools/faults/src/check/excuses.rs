@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use crosstap_agent::history::HistoryEvent;
+use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_slice::Grid;
 use crosstap_timing::spans::Spans;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
-use crosstap_verify::Wait;
+use crosstap_verify::{LateTaps, Wait};
 
 use super::timing::CATCH_UP;
 use crate::evidence::{Evidence, Note};
@@ -124,15 +125,20 @@ impl Excuses {
     }
 
     /// The times in which a tap held the cluster up. One that is down does until it is given up on.
-    pub fn waits(&self) -> Vec<Wait> {
-        let silences = self.silences.iter().map(|silence| (silence.tap, silence.span.clone()));
-        let wait = |(tap, span): (TapId, Range<CaptureTime>)| {
+    pub fn late_taps(&self, schedule: Schedule) -> LateTaps {
+        let silences = self.silences.iter().map(|one| ((one.tap, one.span.clone()), !one.must_be_given_up));
+        let wait = |((tap, span), is_silence): ((TapId, Range<CaptureTime>), bool)| {
             let outages = self.outages.iter().filter(|outage| overlap(outage, &span));
             let all = outages
                 .fold(span.clone(), |all, outage| all.start.min(outage.start)..all.end.max(outage.end));
-            Wait { tap, span, backlog: all.start - UNCOMMITTED..all.end + CATCH_UP }
+            Wait { tap, span, backlog: all.start - UNCOMMITTED..all.end + CATCH_UP, is_silence }
         };
-        silences.chain(self.gaps.iter().chain(&self.slowed).cloned()).map(wait).collect()
+        let others = self.gaps.iter().chain(&self.slowed).map(|wait| (wait.clone(), false));
+        LateTaps {
+            waits: silences.chain(others).map(wait).collect(),
+            schedule,
+            is_memory_short: self.memory_short,
+        }
     }
 
     pub fn allows_gap(&self, tap: TapId, window: &Range<CaptureTime>) -> bool {

@@ -13,7 +13,7 @@ use crosstap_sink::Sink;
 use crosstap_slice::{Grid, Slice, runs};
 use crosstap_timing::CaptureTime;
 use crosstap_traffic::Block;
-use crosstap_verify::{PacketTimes, Summaries};
+use crosstap_verify::{LateTaps, PacketTimes, Summaries};
 
 use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
@@ -48,6 +48,7 @@ pub struct Expected {
     pub summaries: Summaries,
     /// Of the acknowledged packets.
     pub packet_times: PacketTimes,
+    pub late: LateTaps,
 }
 
 impl Expected {
@@ -65,6 +66,7 @@ impl Expected {
             reference: Vec::new(),
             summaries: Summaries::default(),
             packet_times: PacketTimes::default(),
+            late: excuses.late_taps(evidence.schedule()),
         };
         let mut unseen = slices.clone();
         let mut declared = Vec::new();
@@ -129,7 +131,7 @@ impl Expected {
         }
         for Packet { key, segment } in kept {
             if ack.is_some() {
-                self.packet_times.add(key, segment);
+                self.packet_times.add(key, segment, self.late.heard(id.tap, segment.time));
             }
             let owed = self.owed.entry(*key).or_default();
             let open = segment.time..self.schedule.deadline(segment.time);

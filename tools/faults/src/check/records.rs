@@ -5,8 +5,7 @@ use std::collections::HashMap;
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_verify::{
-    EarlyExports, Workers, earlier_tries, early_pieces_add_up, exposure, is_behind, is_in_reference,
-    may_split,
+    earlier_tries, exposure, is_behind, is_in_reference, late_connections_count_once, may_split,
 };
 
 use super::excuses::{Excuses, overlap};
@@ -24,7 +23,6 @@ struct Judge<'a> {
     evidence: &'a Evidence,
     expected: &'a Expected,
     excuses: &'a Excuses,
-    early: EarlyExports,
     verdict: &'a mut Verdict,
 }
 
@@ -34,7 +32,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         keys.entry(key_of(record).0).or_default().exported.push(record);
         verdict.records += 1;
         verdict.resumed_records += u64::from(record.resumed_from.is_some());
-        verdict.early_records += u64::from(is_behind(record));
+        verdict.behind_records += u64::from(is_behind(record));
         verdict.partial_records += u64::from(!record.partial_reasons.is_empty());
     }
     for record in &expected.reference {
@@ -44,25 +42,13 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         verdict
             .require(false, Check::OneRecord, || format!("{path} changed or vanished after it had arrived"));
     }
-    let early = EarlyExports {
-        waits: excuses.waits(),
-        schedule: expected.schedule.clone(),
-        deadline: evidence.deadline(),
-        workers: measured_workers(evidence),
-    };
-    for (record, arrival) in evidence.records.iter().filter(|(record, _)| is_behind(record)) {
-        let of_key = keys[&key_of(record).0].exported.iter().copied();
-        verdict.require(early.has_cause(record, *arrival, of_key), Check::PartialHasCause, || {
-            format!("{} was not due at {}", describe_record(evidence, record), into_run(evidence, *arrival))
-        });
-    }
-    let mut judge = Judge { evidence, expected, excuses, early, verdict };
+    let mut judge = Judge { evidence, expected, excuses, verdict };
     for (key, Key { exported, reference }) in &mut keys {
         exported.sort_by_key(|record| record.first_seen);
         judge.counted_once(key, exported);
         judge.one_record(exported, reference);
-        if let Err(difference) = early_pieces_add_up(exported, reference) {
-            judge.verdict.require(false, Check::WholeIsRight, || difference);
+        if let Err(difference) = late_connections_count_once(exported, reference, &expected.schedule) {
+            judge.verdict.require(false, Check::OneRecord, || difference);
         }
         for record in exported.iter() {
             judge.whole_is_right(record, reference);
@@ -70,17 +56,6 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
             judge.partial_has_cause(record, exported, reference);
         }
     }
-}
-
-/// Other processes on the machine can make real nodes busy in any scenario, so this goes by what `status` showed.
-fn measured_workers(evidence: &Evidence) -> Workers {
-    let mut workers = evidence.exporters.clone();
-    for sample in &evidence.samples {
-        for node in &sample.status.nodes {
-            node.usage.inspect(|usage| workers.add_sample(&node.name, sample.wall, usage.workers_percent));
-        }
-    }
-    workers
 }
 
 impl Judge<'_> {
@@ -101,7 +76,7 @@ impl Judge<'_> {
         });
     }
 
-    /// Only an eviction, an early export, or a silence that a gap may have made, splits a connection.
+    /// Only an eviction, a late tap, or a silence that a gap may have made, splits a connection.
     fn one_record(&mut self, exported: &[&Record], reference: &[&Record]) {
         for (at, pair) in exported.windows(2).enumerate() {
             let (earlier, later) = (pair[0], pair[1]);
@@ -138,16 +113,16 @@ impl Judge<'_> {
 
     fn gap_is_marked(&mut self, key: &FlowKey, record: &Record) {
         let shard = self.evidence.sharding.shard_of(key);
-        // An evicted or early record is partial as it is, and leaves before it can know of a later gap.
-        let until = match record.ending == Ending::Evicted || is_behind(record) {
+        // An evicted record is partial as it is, and leaves before it can know of a later gap.
+        let until = match record.ending == Ending::Evicted {
             true => record.last_seen,
             false => self.expected.schedule.deadline(record.last_seen),
         };
         let from = record.resumed_from.unwrap_or(record.first_seen);
         for (&(_, tap), lost) in self.expected.lost.range((shard, 0)..=(shard, TapId::MAX)) {
             let next = lost.get(lost.partition_point(|&time| time < from));
-            let is_marked =
-                record.partial_reasons.contains(PartialReason::TapGap) && record.missing_taps.contains(&tap);
+            // While the tap owes that time, nobody knows that it will become a gap.
+            let is_marked = record.partial_reasons.names_gaps() && record.missing_taps.contains(&tap);
             self.verdict.require(
                 is_marked || next.is_none_or(|&instant| instant >= until),
                 Check::GapIsMarked,
@@ -185,10 +160,13 @@ impl Judge<'_> {
             window.start = window.start.min(reach(first).start);
         }
         let had_gap = |&tap: &TapId| excuses.allows_gap(tap, &window);
-        let was_behind = |&tap: &TapId| self.early.may_name(tap, record);
+        let was_behind = |&tap: &TapId| self.expected.late.may_name(tap, record, exported.iter().copied());
         let names_no_other = record.missing_taps.iter().all(|tap| had_gap(tap) || was_behind(tap));
         for reason in record.partial_reasons.iter() {
             let (check, has_cause) = match reason {
+                PartialReason::EarlierTapGap if record.missing_taps.iter().any(was_behind) => {
+                    (Check::PartialHasCause, names_no_other)
+                }
                 PartialReason::TapGap | PartialReason::EarlierTapGap => {
                     (Check::PartialHasCause, names_no_other && record.missing_taps.iter().any(had_gap))
                 }

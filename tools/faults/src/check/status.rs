@@ -61,15 +61,15 @@ fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
     // A start after a give-up is the latest that is allowed, and the cluster's own is earlier.
     let slack = NODE_ERROR
         + if excuses.silences.iter().any(|one| one.may_be_given_up) { GIVE_UP_SLACK } else { Micros::ZERO };
-    let (mut surely, mut maybe) = (0, 0);
+    let (late, mut surely, mut maybe) = (excuses.late_taps(evidence.schedule()), 0, 0);
     for (record, arrival) in &evidence.records {
-        let due = starts.of(record.last_seen) + deadline.allowed(record.last_seen);
+        let due = |time| starts.of(time) + deadline.allowed(record.last_seen);
         // If the cluster went down before it knew of a file's arrival, it dates that by a second upload.
         let mut outages = excuses.outages.iter();
         let unnoticed = outages.find(|outage| outage.start.abs_diff(*arrival) <= WATCHER_DELAY);
         let known = unnoticed.map_or(*arrival, |outage| outage.end + CATCH_UP);
-        surely += u64::from(*arrival > due + WATCHER_DELAY);
-        maybe += u64::from(known + slack > due);
+        surely += u64::from(*arrival > due(late.heard_in(record, record.last_seen)) + WATCHER_DELAY);
+        maybe += u64::from(known + slack > due(record.last_seen));
     }
     surely..=maybe
 }

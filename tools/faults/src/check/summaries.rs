@@ -32,9 +32,10 @@ pub fn check(
         .chain(paused)
         .chain(excuses.memory_short.then_some(CaptureTime::ZERO..CaptureTime::MAX))
         .collect();
+    let all = Vec::from_iter(records());
     let differences = match gaps.is_empty() {
-        true => summaries.differences(&expected.summaries, &excuses.waits()),
-        false => summaries.differences_in_traffic(&expected.summaries, &gaps, &records().collect::<Vec<_>>()),
+        true => summaries.differences(&expected.summaries, &expected.late, &all, &expected.reference),
+        false => summaries.differences_in_traffic(&expected.summaries, &gaps, &all),
     };
     let labels = crosstap_verify::labels(&evidence.traffic);
     for difference in summaries.differences_from_records(records(), &labels).into_iter().chain(differences) {
@@ -42,8 +43,12 @@ pub fn check(
     }
 
     let deadlines = Deadlines::new(evidence, excuses);
-    let arrivals =
-        summaries.arrivals(records(), &expected.packet_times, &evidence.closings, &evidence.deadline());
+    let arrivals = summaries.arrivals(
+        records(),
+        &expected.packet_times,
+        &evidence.closings,
+        (&evidence.deadline(), &expected.late),
+    );
     for Arrival { time: instant, arrived: arrival_time, allowed } in arrivals {
         verdict.worst_booking_delay = verdict.worst_booking_delay.max(arrival_time.saturating_since(instant));
         let due = deadlines.due(instant, allowed, arrival_time);

@@ -20,10 +20,11 @@ pub const CATCH_UP: Micros = Micros::from_secs(12);
 
 pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
     let (deadlines, deadline) = (Deadlines::new(evidence, excuses), evidence.deadline());
+    let late = excuses.late_taps(evidence.schedule());
     for (record, arrival) in &evidence.records {
         let seen = record.last_seen;
         verdict.worst_delay = verdict.worst_delay.max(arrival.saturating_since(seen));
-        let due = deadlines.due(seen, deadline.allowed(seen), *arrival);
+        let due = deadlines.due(late.heard_in(record, seen), deadline.allowed(seen), *arrival);
         verdict.require(*arrival <= due, Check::Deadline, || {
             format!("{} arrived at {}", describe_record(evidence, record), into_run(evidence, *arrival))
         });

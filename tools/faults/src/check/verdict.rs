@@ -18,7 +18,7 @@ pub enum Check {
     CountedOnce,
     /// Every connection has one record, and a file in the sink never changes.
     OneRecord,
-    /// A record that is not partial equals the fault-free run's, and so do the pieces of an early export together.
+    /// A record that is not partial equals the fault-free run's.
     WholeIsRight,
     /// A record whose time lacks some tap's packets is partial, and names the tap.
     GapIsMarked,
@@ -57,7 +57,7 @@ pub struct Verdict {
     pub worst_booking_delay: Micros,
     pub resumed_records: u64,
     /// Those with the reason `tap_behind`.
-    pub early_records: u64,
+    pub behind_records: u64,
     /// As `status` counts them.
     pub late_records: u64,
     pub spooled_packets: u64,
@@ -94,8 +94,8 @@ impl fmt::Display for Verdict {
         if self.late_records + self.spooled_packets > 0 {
             write!(f, "\n  {} records late, {} packets spooled", self.late_records, self.spooled_packets)?;
         }
-        if self.early_records > 0 {
-            write!(f, "\n  {} records are partial because a tap was behind", self.early_records)?;
+        if self.behind_records > 0 {
+            write!(f, "\n  {} records are partial because a tap was behind", self.behind_records)?;
         }
         for Recovery { what, silence, worst_delay } in &self.faults {
             let (silence, delay) = (silence.as_secs_f64(), worst_delay.as_secs_f64());

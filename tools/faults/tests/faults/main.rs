@@ -48,14 +48,14 @@ fn promises_hold_through_crashes_and_a_tampered_history_is_caught() {
     assert_eq!(assert_right(names[0], &leader).partial_records, 0);
     assert_eq!(assert_right(names[1], &all).partial_records, 0);
     let verdict = assert_right(names[3], &stalled);
-    assert!(verdict.early_records > 0 && verdict.partial_records == verdict.early_records, "{verdict}");
+    assert!(verdict.behind_records > 0 && verdict.partial_records == verdict.behind_records, "{verdict}");
     let verdict = assert_right(names[2], &tap);
     assert!((1..verdict.records).contains(&verdict.partial_records), "{verdict}");
     assert!(assert_right(names[4], &refused).spooled_packets > 0);
     assert!(assert_right(names[5], &resumed).resumed_records > 100);
     tampered::each_is_caught(tampered::OF_WHOLE_RUNS, &resumed);
     tampered::each_is_caught(tampered::OF_RECORDS, &tap);
-    tampered::each_is_caught(tampered::OF_EARLY_EXPORTS, &stalled);
+    tampered::each_is_caught(tampered::OF_LATE_TAPS, &stalled);
     tampered::each_is_caught(tampered::OF_SPOOLS, &refused);
 }
 

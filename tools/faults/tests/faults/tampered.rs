@@ -10,7 +10,9 @@ use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Agent, Evidence, Note, Spooled};
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Booking, Ending, Handshake, Opening, PartialReason, Path, Record, TrackerOutput};
+use crosstap_record::{
+    Booking, Ending, Handshake, Opening, PartialReason, PartialScope, Path, Record, TrackerOutput,
+};
 use crosstap_slice::{Grid, Slice};
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 use crosstap_verify::is_behind;
@@ -140,8 +142,8 @@ pub const OF_RECORDS: &[Tampering] = &[
     }),
 ];
 
-/// These need a run in which a tap was waited for, and nothing was lost.
-pub const OF_EARLY_EXPORTS: &[Tampering] = &[
+/// These need a run in which a tap stalled, and nothing was lost.
+pub const OF_LATE_TAPS: &[Tampering] = &[
     ("a short stall marks records", Check::PartialHasCause, |evidence| {
         for note in &mut evidence.notes {
             if let Note::TapSilent { from, until, .. } = note {
@@ -149,25 +151,37 @@ pub const OF_EARLY_EXPORTS: &[Tampering] = &[
             }
         }
     }),
-    ("a record is exported long before it is due", Check::PartialHasCause, |evidence| {
-        export_first_early_record_after(evidence, 20, 100);
+    ("a record names a tap long before it stalled", Check::PartialHasCause, |evidence| {
+        let stalled = records(evidence, true).next().unwrap().clone();
+        let first = records(evidence, false).min_by_key(|record| record.last_seen).unwrap();
+        (first.missing_taps, first.partial_reasons) = (stalled.missing_taps, stalled.partial_reasons);
+        for note in &mut evidence.notes {
+            if let Note::TapSilent { from, until, .. } = note {
+                (*from, *until) = (*from + 30 * SECOND, *until + 30 * SECOND);
+            }
+        }
     }),
-    ("a node with little to do exports as soon as a busy one", Check::PartialHasCause, |evidence| {
-        export_first_early_record_after(evidence, 24, 5);
-    }),
-    ("an early record names a healthy tap", Check::PartialHasCause, |evidence| {
+    ("a record names a healthy tap as behind", Check::PartialHasCause, |evidence| {
         records(evidence, true).next().unwrap().missing_taps.insert(0, 0);
     }),
-    ("an early record is wrong", Check::WholeIsRight, |evidence| {
-        let is_lone_syn = |record: &&mut Record| record.handshake == Handshake::Unanswered;
-        records(evidence, true).filter(is_lone_syn).for_each(|record| record.rtt_samples += 1);
+    ("a late packet begins a second connection", Check::OneRecord, |evidence| {
+        let is_long = |(record, _): &&mut (Record, _)| is_behind(record) && record.c2s.sightings > 1;
+        let (first, arrival) = evidence.records.iter_mut().find(is_long).unwrap();
+        let mut second =
+            (Record { first_seen: first.last_seen, resumed_from: None, ..first.clone() }, *arrival);
+        first.c2s.sightings -= 1;
+        (second.0.c2s.sightings, second.0.s2c.sightings) = (1, 0);
+        evidence.records.push(second);
     }),
-    ("one connection is counted with another path near a wait", Check::Summaries, |evidence| {
+    ("more connections than have late packets are counted with another path", Check::Summaries, |evidence| {
         let record = records(evidence, true).next().unwrap().clone();
         let [counted, replaced] =
             [Path::OneWay, Path::Symmetric].map(|path| Some(Opening::untimed(record.handshake, path)));
         let mut exporter = Exporter::new(crosstap_verify::labels(&evidence.traffic).into());
-        exporter.book(&Booking { counted, replaced, ..Booking::blank(&record) });
+        let is_hurt = |record: &&mut Record| record.partial_scope() == Some(PartialScope::OwnTaps);
+        for _ in 0..=2 * records(evidence, true).filter(is_hurt).count() {
+            exporter.book(&Booking { counted, replaced, ..Booking::blank(&record) });
+        }
         let files = seal("moved", vec![exporter.cut()]);
         evidence
             .summaries
@@ -336,15 +350,6 @@ fn late_only_by_tampering(mut evidence: Evidence, honest: &Evidence) -> Evidence
     let untouched = records.chain(summaries).filter(|(arrival, honest_time)| **arrival == *honest_time);
     untouched.for_each(|(arrival, _)| *arrival = honest.profile.start());
     evidence
-}
-
-/// The record arrives `seconds` after its last packet, and `status` shows all nodes as that busy throughout.
-fn export_first_early_record_after(evidence: &mut Evidence, seconds: u64, workers_percent: u64) {
-    let early = evidence.records.iter_mut().filter(|(record, _)| is_behind(record));
-    let (record, arrival) = early.min_by_key(|(record, _)| record.last_seen).unwrap();
-    *arrival = record.last_seen + seconds * SECOND;
-    let nodes = evidence.samples.iter_mut().flat_map(|sample| &mut sample.status.nodes);
-    nodes.filter_map(|node| node.usage.as_mut()).for_each(|usage| usage.workers_percent = workers_percent);
 }
 
 fn records(evidence: &mut Evidence, partial: bool) -> impl Iterator<Item = &mut Record> {

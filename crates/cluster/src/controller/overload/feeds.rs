@@ -18,7 +18,7 @@ pub(crate) struct Feeds {
 impl Feeds {
     /// `None` if there is no such tap, or one of them is silent. A backlog then says nothing of the nodes.
     pub fn of(cluster: &ClusterState, lags: &LagTracker, now: SteadyTime) -> Option<Feeds> {
-        let highest = cluster.highest_position();
+        let highest = cluster.highest_settled();
         let awaited = cluster
             .taps
             .iter()

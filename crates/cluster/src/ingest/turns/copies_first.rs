@@ -75,11 +75,6 @@ impl CopiesFirst {
         self.is_in_force().then_some(duration)
     }
 
-    /// Whether a copy has lately taken so long to arrive that it was noticed.
-    pub fn are_slow(&self, now: SteadyTime) -> bool {
-        self.arriving.values().any(|&(_, last)| now - last < SENDING)
-    }
-
     pub fn is_in_force(&self) -> bool {
         self.halvings > 0
     }

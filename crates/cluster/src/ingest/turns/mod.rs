@@ -270,10 +270,6 @@ impl Turns {
         }
     }
 
-    pub fn are_copies_slow(&self, now: SteadyTime) -> bool {
-        self.copies.are_slow(now)
-    }
-
     /// For how long in all a tap has had to wait for room on the link.
     pub fn link_busy(&self) -> Micros {
         self.inflow.busy()

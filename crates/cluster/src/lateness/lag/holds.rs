@@ -64,7 +64,7 @@ impl Holds {
             let began = *first.ends.start();
             // Its predecessor's clock may have been ahead.
             self.seals.forget_after(began);
-            let passed = if tap.incarnation > 1 { cluster.highest_position() } else { CaptureTime::ZERO };
+            let passed = if tap.incarnation > 1 { cluster.highest_settled() } else { CaptureTime::ZERO };
             self.untold = self.seals.end()..passed.min(began);
             self.unknown = self.seals.end().max(passed)..if tap.incarnation > 1 { began } else { passed };
             self.backlog = self.seals.end()..self.captured.min(began);
@@ -117,7 +117,7 @@ impl Holds {
         if let Some(last) = self.give_ups.back_mut().filter(|_| was_given_up) {
             last.span.end = tap.given_up;
         } else {
-            let from = if is_prompt { cluster.highest_position() } else { noted };
+            let from = if is_prompt { cluster.highest_settled() } else { noted };
             self.give_ups.push_back(GiveUp { span: from..tap.given_up, at });
             self.give_ups.drain(..self.give_ups.len().saturating_sub(GIVE_UPS_KEPT));
         }

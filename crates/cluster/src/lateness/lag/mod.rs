@@ -1,7 +1,7 @@
 //! How far behind each tap is, as one node hears it.
 //!
-//! A packet cannot be captured again, so the cluster waits for a live tap until it is `max-lag` behind or its
-//! agent is gone. From then on it waits for none of the tap's time until the tap is back. A node only reports
+//! A packet cannot be captured again, so the cluster takes a live tap's packets until it is `max-lag` behind or its
+//! agent is gone. From then on it refuses the tap's time until the tap is back. A node only reports
 //! what it hears; the leader decides (`controller/tap_monitor.rs`).
 
 mod holds;
@@ -103,7 +103,7 @@ pub(crate) struct TapLag {
     /// When a tap that has shown no watermark was first missed. It is not in capture time, because the present
     /// leaps when a node that started from an old position first hears another tap.
     missed_since: Option<SteadyTime>,
-    /// Where such a tap stood, if a shard was already waiting for it when this node loaded that.
+    /// Where such a tap stood, if it was behind already when a shard that this node has loaded was committed.
     awaited_from: Option<CaptureTime>,
     /// The tap's `given_up_us` when it was last found to be back. That give-up no longer counts, even if the
     /// watermark has yet to pass it.
@@ -263,29 +263,9 @@ impl LagTracker {
         missed.map_or(CaptureTime::ZERO, |(present, since)| reach.max(present.saturating_sub(now - since)))
     }
 
-    /// Takes up a wait that a shard has committed: from where `tap` stood, unless that is zero, until the present of
-    /// that commit.
-    pub fn resume_wait(&mut self, now: SteadyTime, tap: TapId, waited: Range<CaptureTime>) {
-        let from = &mut self.taps[usize::from(tap)].awaited_from;
-        *from = Some(waited.start).filter(|&start| start > CaptureTime::ZERO).max(*from);
-        if self.present(now) < Some(waited.end) {
-            self.present = Some(HeardTime { capture: waited.end, at: now });
-        }
-    }
-
     /// The present in capture time, if any open tap is known to be live.
     pub fn present(&self, now: SteadyTime) -> Option<CaptureTime> {
         self.present.map(|present| present.advanced_to(now))
-    }
-
-    /// Whether a tap has shown how long this node was away, or has had time to.
-    pub fn knows_present(&self, now: SteadyTime) -> bool {
-        self.is_present_fresh || self.has_heard(now)
-    }
-
-    /// When this node started or its last pause ended, in capture time. Zero if it does not know the present.
-    pub fn woke(&self, now: SteadyTime) -> CaptureTime {
-        self.present(now).map_or(CaptureTime::ZERO, |present| present.saturating_sub(now - self.awake_since))
     }
 
     pub fn of(&self, tap: usize) -> &TapLag {
@@ -294,6 +274,13 @@ impl LagTracker {
 
     pub fn silence(&self, tap: usize, now: SteadyTime) -> Micros {
         now - self.taps[tap].heard_at.max(self.taps[tap].sending_at).max(self.awake_since)
+    }
+
+    /// For how long this node has not seen a tap's watermark move, unless the tap is given up on.
+    pub fn stood_still(&self, tap: usize, now: SteadyTime) -> Micros {
+        let lag = &self.taps[tap];
+        let since = lag.watermark.map(|own| own.at).or(lag.missed_since).filter(|_| !lag.is_given_up);
+        since.map_or(Micros::ZERO, |since| now - since.max(self.awake_since))
     }
 
     /// Whether the running taps have had time to show their watermarks since the node woke.
@@ -362,7 +349,7 @@ impl LagTracker {
     }
 
     /// How much of a record's deadline has gone by. It began once every live tap had sealed its last packet's batch,
-    /// heard or not, or the cluster had gone on without that tap. Early exports and the late count both go by this.
+    /// heard or not, or the cluster had gone on without that tap. The leaves and the late count both go by this.
     pub fn used(&self, last_seen: CaptureTime, now: SteadyTime, wall: Option<WallTime>) -> Micros {
         let end = self.batch_end(last_seen);
         let mut guess = self.heard_since(last_seen, now);
@@ -408,11 +395,19 @@ impl LagTracker {
         let awaited = self.taps.iter().filter(|lag| !lag.is_given_up);
         let sealed =
             awaited.filter_map(|lag| lag.holds.sealed_after(oldest)).min().unwrap_or(CaptureTime::ZERO);
-        Dates { least_lag: self.least_lag, held, sealed }
+        Dates { least_lag: self.least_lag, held, sealed, ..Dates::default() }
     }
 
     /// Takes in the dates that a loaded shard was committed with.
-    pub fn inherit(&mut self, dates: Dates) {
+    pub fn inherit(&mut self, dates: Dates, cluster: &ClusterState, now: SteadyTime) {
+        for &(tap, stood) in dates.behind.iter().filter(|&&(_, stood)| stood > CaptureTime::ZERO) {
+            // Another shard may have been committed later.
+            let from = &mut self.taps[usize::from(tap)].awaited_from;
+            *from = Some(stood.max(cluster.highest_settled())).max(*from);
+        }
+        if !dates.behind.is_empty() && self.present(now) < Some(dates.present) {
+            self.present = Some(HeardTime { capture: dates.present, at: now });
+        }
         self.least_lag = self.least_lag.into_iter().chain(dates.least_lag).min();
         self.held.extend(dates.held);
         self.taps.iter_mut().for_each(|lag| lag.holds.inherit(dates.sealed));
@@ -455,7 +450,7 @@ impl LagTracker {
         Predecessor {
             is_running: heard.is_some() || (awaited.is_some() && now - since <= RECONNECT),
             host: heard.and_then(|id| Some(self.taps[id].last.as_ref()?.clock?.id.host)),
-            committed: cluster.lowest_position(),
+            committed: cluster.lowest_settled(),
         }
     }
 
@@ -472,8 +467,8 @@ impl LagTracker {
         {
             self.absence = since..now;
         }
-        let (lowest, highest) = (cluster.lowest_position(), cluster.highest_position());
-        let open: Vec<_> = (0..self.taps.len()).filter(|&id| !cluster.taps[id].is_over(lowest)).collect();
+        let highest = cluster.highest_settled();
+        let open = Vec::from_iter(cluster.open_taps().map(|(id, _)| usize::from(id)));
         self.present = self.find_present(cluster, &open, highest, now);
         self.is_present_fresh |=
             self.taps.iter().any(|lag| lag.watermark.is_some_and(|own| own.at >= self.awake_since));
@@ -520,7 +515,7 @@ impl LagTracker {
         let Some(present) = self.present else { return };
         let taps = self.taps.iter().zip(cluster.taps.iter());
         // An old give-up says nothing of where a tap stands that this process has not heard.
-        let lowest = cluster.lowest_position();
+        let lowest = cluster.lowest_settled();
         let reach = |(lag, tap): (&TapLag, &Tap)| {
             lag.reach(tap)
                 .map(|time| if lag.watermark.is_none() && time < lowest { CaptureTime::ZERO } else { time })

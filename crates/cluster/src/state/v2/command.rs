@@ -73,9 +73,14 @@ impl Command {
 impl Commit {
     fn upgrade(self, whole: &BTreeSet<ShardId>) -> state::Command {
         let Commit { id, state_version, shards, released, files, totals, gaps_us: _ } = self;
-        let shards = shards.into_iter().map(|ShardCommit { shard, assigned_version, delta }| {
-            state::ShardCommit { shard, assigned_version, delta, is_whole: whole.contains(&shard) }
-        });
+        let shards =
+            shards.into_iter().map(|ShardCommit { shard, assigned_version, delta }| state::ShardCommit {
+                shard,
+                assigned_version,
+                delta,
+                is_whole: whole.contains(&shard),
+                owed: None,
+            });
         let (shards, gaps) = (shards.collect(), BTreeMap::new());
         let files = files.iter().map(OutboxFile::upgrade).collect();
         let commit = state::Commit { id, state_version, shards, released, files, totals, gaps };

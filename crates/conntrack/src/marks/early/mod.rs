@@ -1,8 +1,8 @@
-//! Exports and books connections as they stand, to keep their deadline while a tap is waited for.
+//! Finishes the connections that releases up to 0.8.0 exported as they stood, while a tap was waited for. Only a restore
+//! brings any.
 //!
-//! An exported connection stays in its table and goes on as if nothing had happened, so its bookings, its siblings
-//! and what is remembered of it are those of a run without the wait. Only its records differ. If it has no further
-//! packet, it closes without one. If it has, its next record is a `LaterPiece`: what it has done since.
+//! An exported connection is still in its table, and goes on as if nothing had happened. If it has no further packet, it
+//! closes without a record. If it has, its next record is a `LaterPiece`: what it has done since.
 
 mod piece;
 mod stored;
@@ -14,47 +14,21 @@ use crosstap_timing::CaptureTime;
 
 use self::piece::LaterPiece;
 use self::stored::{ConnectionName, LaterPieces};
-use crate::schedule::timeline::Timeline;
 use crate::table::entry::{Compact, Counted, Entry, EntryReasons, Tracked};
 
 #[derive(Default)]
 pub(crate) struct EarlyExports {
     /// Every open connection last seen before this has been exported as it stands. So an export changes no entry.
     before: CaptureTime,
-    /// The brief connections that began before this are booked, and are all counted alike: see
-    /// [`count_brief`](Self::count_brief).
+    /// The brief connections that began before this are booked, and are all partial or none.
     brief_before: CaptureTime,
     is_brief_partial: bool,
     /// The taps that were waited for meanwhile.
     taps: Taps,
-    /// The gaps that [`missing_taps`](Self::missing_taps) was last given in this export, and its answer.
-    latest_gaps: [Taps; 2],
     pieces: LaterPieces,
 }
 
 impl EarlyExports {
-    /// Called before connections are exported because `taps` are waited for.
-    pub fn begin_export(&mut self, taps: &[TapId], time: &Timeline) {
-        if self.before <= time.silent_before(time.horizon()) {
-            // All that was exported before has closed.
-            self.taps.clear();
-        }
-        add_taps(&mut self.taps, taps);
-        self.latest_gaps = Default::default();
-    }
-
-    /// Called once every connection last seen before `before` has been exported.
-    pub fn end_export(&mut self, before: CaptureTime) {
-        self.before = self.before.max(before);
-    }
-
-    /// Says that the brief connections that began before `before` are booked, and all partial or none. So they can
-    /// stay in their log, which has no room to say that of each.
-    pub fn count_brief(&mut self, before: CaptureTime, is_partial: bool) {
-        (self.brief_before, self.is_brief_partial) = (before, is_partial);
-    }
-
-    /// The latest arguments of [`count_brief`](Self::count_brief).
     #[inline]
     pub fn brief_count(&self) -> (CaptureTime, bool) {
         (self.brief_before, self.is_brief_partial)
@@ -71,14 +45,6 @@ impl EarlyExports {
             )));
         }
         entry
-    }
-
-    /// Turns an open entry's record so far into the one that is exported early.
-    pub fn export<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>, record: &mut Record) {
-        if let Some(piece) = self.pieces.get(&ConnectionName::of(entry)) {
-            piece.cut_from(&entry.conn, record);
-        }
-        mark(record, &self.taps);
     }
 
     /// Called before a connection takes a packet at `now`.
@@ -115,11 +81,6 @@ impl EarlyExports {
         pieces.insert(names[1], &own.joined_with(taken));
     }
 
-    /// Every open connection that was last seen earlier has been exported.
-    pub fn before(&self) -> CaptureTime {
-        self.before
-    }
-
     /// Whether an open connection has been exported with all its packets.
     #[inline]
     pub fn has_exported(&self, last_seen: CaptureTime) -> bool {
@@ -130,20 +91,6 @@ impl EarlyExports {
     #[inline]
     pub fn has_piece<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>) -> bool {
         !self.pieces.is_empty() && self.pieces.contains(&ConnectionName::of(entry))
-    }
-
-    /// The missing taps of a record that is exported now, and has these `gaps`.
-    #[inline]
-    pub fn missing_taps(&mut self, gaps: &[TapId]) -> &[TapId] {
-        if gaps.is_empty() {
-            return &self.taps;
-        }
-        let [known, with_known] = &mut self.latest_gaps;
-        if known[..] != *gaps {
-            (*known, *with_known) = (gaps.into(), gaps.into());
-            add_taps(with_known, &self.taps);
-        }
-        with_known
     }
 
     /// Gives the record of a whole entry the marks that its early exports have.
@@ -182,7 +129,5 @@ fn add_taps(taps: &mut Taps, more: &[TapId]) {
     if taps[..] == *more {
         return;
     }
-    taps.extend_from_slice(more);
-    taps.sort_unstable();
-    taps.dedup();
+    *taps = super::joined(taps, more.iter().copied()).into();
 }

@@ -4,7 +4,6 @@ mod block;
 mod index;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use crosstap_tcp::{HalfOpen, SingleSyn};
 use crosstap_timing::CaptureTime;
@@ -109,16 +108,6 @@ impl<const N: usize> BriefLog<N> {
     pub fn at(&self, place: usize) -> Option<(&[u8; N], HalfOpen)> {
         let (block, row) = (&self.blocks[place / ROWS], place % ROWS);
         Some((block.key(row)?, block.state(row)))
-    }
-
-    /// Visits at least those that were first or last seen during `times`.
-    #[inline]
-    pub fn visit(&self, times: Range<CaptureTime>, mut visit: impl FnMut(&[u8; N], HalfOpen)) {
-        for block in
-            self.blocks.iter().filter(|block| block.earliest < times.end && block.latest >= times.start)
-        {
-            block.each_row(|row| block.key(row).into_iter().for_each(|key| visit(key, block.state(row))));
-        }
     }
 
     /// Makes the index large enough for so many more `rows`.

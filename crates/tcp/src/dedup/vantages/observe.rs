@@ -87,6 +87,8 @@ impl HalfConnection {
                 }
                 copied => {
                     is_duplicate = true;
+                    // Only a late segment can repeat one of an earlier piece.
+                    vantages.list[at].silence.note_this_piece();
                     vantages.count_copies((copied == Copied::Packet).into(), segment.len);
                     (Observation::default(), false)
                 }

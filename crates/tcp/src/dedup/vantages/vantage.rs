@@ -143,6 +143,10 @@ impl SilenceBits {
         SilenceBits(self.0 & (SilenceBits::EARLIER_PIECE | SilenceBits::EARLIER_PERIOD))
     }
 
+    pub(super) fn note_this_piece(&mut self) {
+        self.0 &= !SilenceBits::EARLIER_PIECE;
+    }
+
     /// Whether the vantage is only remembered, and has shown nothing of this piece.
     pub(super) fn is_since_earlier_piece(self) -> bool {
         self.0 & SilenceBits::EARLIER_PIECE != 0

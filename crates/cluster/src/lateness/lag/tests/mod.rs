@@ -1,5 +1,3 @@
-mod waits;
-
 use std::sync::Arc;
 
 use super::*;
@@ -455,7 +453,7 @@ fn early_after_restart_ms(lag: fn(u64) -> Micros, seen_s: u64) -> i64 {
         let mut lags = LagTracker::new(MAX_LAG);
         lags.wake(clocks(from_s * SECOND).steady);
         lags.sync(&cluster, clocks(from_s * SECOND).steady);
-        lags.inherit(Dates { least_lag, ..Dates::default() });
+        lags.inherit(Dates { least_lag, ..Dates::default() }, &cluster, SteadyTime::ZERO);
         for now in (from_s * SECOND / HEARTBEAT..until_s * SECOND / HEARTBEAT).map(|beat| beat * HEARTBEAT) {
             let ends = (0..now.div_ceil(DEFAULT_BATCH)).map(|batch| batch * DEFAULT_BATCH);
             let sent = ends.filter(|&end| sent_time(end) <= now);
@@ -543,7 +541,7 @@ fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restar
 fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_not() {
     let mut node = Listener::new();
     let stand = node.present();
-    node.lags.inherit(Dates { least_lag: Some(Micros::ZERO), ..Dates::default() });
+    node.lags.inherit(Dates { least_lag: Some(Micros::ZERO), ..Dates::default() }, &node.cluster, node.now);
     node.listen(31, None);
     for _ in 0..5 {
         node.give_up();
@@ -573,7 +571,7 @@ fn a_restart_after_two_waits_moves_the_deadline_of_neither() {
         (node.lags.renew_dates(stand - SECOND, now), seen.map(|time| node.counted(time)));
     // Its agent is gone after the restart.
     node.restart();
-    node.lags.inherit(dates);
+    node.lags.inherit(dates, &node.cluster, node.now);
     node.listen(1, None);
     let [lesser_s, greater_s] = [0, 1].map(|wait| (node.counted(seen[wait]) - true_time[wait]) / SECOND);
     assert_eq!(greater_s, 1);

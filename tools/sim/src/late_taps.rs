@@ -1,26 +1,41 @@
-//! When a scenario's faults make a tap hold the cluster up, and so allow records to be exported early.
+//! When a scenario's faults make a tap hold the cluster up, and so allow the shards to go on without it.
 
-use crosstap_timing::{CaptureTime, Micros};
-use crosstap_verify::{EarlyExports, Wait};
+use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, Micros};
+use crosstap_verify::{LateTaps, Wait};
 
 use crate::gaps::{UNCOMMITTED, possible_gaps};
+use crate::parts::history::GiveUp;
 use crate::scenario::Kind;
-use crate::silence::RECONNECT;
+use crate::silence::{LINK_TIMEOUT, RECONNECT};
 use crate::world::World;
 
-/// How long after a wait records can still be exported early because of it, unless faults overlap.
+/// How long after a wait the tap may still owe time, unless faults overlap.
 const CATCH_UP: Micros = Micros::from_secs(12);
 
 impl World<'_> {
-    pub fn early_exports(&self) -> EarlyExports {
+    pub fn late_taps(&self) -> LateTaps {
         let silences = self.silences().into_iter().map(|silence| {
-            let [from, until] = [silence.span.start, silence.span.end].map(|time| self.capture_time(time));
-            (silence.tap, from - self.tap_lag[silence.tap]..until + RECONNECT)
+            // Nobody hears a tap while all nodes are down.
+            let outages = self.begun.iter().filter(|fault| fault.kind == Kind::PowerCut);
+            let heard = outages.fold(silence.span.end, |heard, cut| {
+                if cut.at <= heard { heard.max(cut.at + cut.duration) } else { heard }
+            });
+            let [from, until] = [silence.span.start, heard].map(|time| self.capture_time(time));
+            let is_given_up =
+                |give_up: &GiveUp| give_up.tap == silence.tap && give_up.at + LINK_TIMEOUT < silence.span.end;
+            let is_in_time =
+                !self.give_ups.iter().filter(|give_up| give_up.at > silence.span.start).any(is_given_up);
+            ((silence.tap, from - self.tap_lag[silence.tap]..until + RECONNECT), is_in_time)
         });
+        let schedule = self.schedule_of_timeouts();
         let slowed = self.begun.iter().filter_map(|fault| {
             let (at, lag) = (self.capture_time(fault.at), self.tap_lag[fault.tap]);
             match fault.kind {
-                Kind::TapVeryLate => Some((fault.tap, at - lag..at + lag)),
+                // The records and bookings from before it fell behind cannot wait for it.
+                Kind::TapVeryLate => {
+                    let last = schedule.deadline(at).max(at + DEFAULT_IDLE_TIMEOUT);
+                    Some((fault.tap, at - lag..last + lag))
+                }
                 Kind::TapNarrow => Some((fault.tap, at - lag..at + fault.duration + RECONNECT)),
                 _ => None,
             }
@@ -31,7 +46,8 @@ impl World<'_> {
         let overloaded = (0..self.scenario.taps)
             .filter(|_| self.pauses.are_allowed)
             .map(|tap| (tap, self.workload.start..self.workload.end));
-        let waits = silences.chain(slowed).chain(overloaded).chain(away.map(|gap| (gap.tap, gap.span)));
+        let others = slowed.chain(overloaded).chain(away.map(|gap| (gap.tap, gap.span)));
+        let waits = silences.chain(others.map(|wait| (wait, false)));
         let lag = self.tap_lag.iter().max().copied().unwrap_or(Micros::ZERO);
         // Shards may still stand where a fault that has just ended has left them. Only one family has such faults.
         let stood = |start: CaptureTime| {
@@ -43,7 +59,8 @@ impl World<'_> {
             let just_ended = spans.filter(|&[_, end]| (end..end + UNCOMMITTED).contains(&start));
             just_ended.map(|[from, _]| from).fold(start, Ord::min)
         };
-        let wait = |(tap, span): (usize, std::ops::Range<CaptureTime>)| Wait {
+        let wait = |((tap, span), is_silence): ((usize, std::ops::Range<CaptureTime>), bool)| Wait {
+            is_silence,
             tap: tap as _,
             backlog: match self.scenario.storm {
                 true => CaptureTime::ZERO..CaptureTime::MAX,
@@ -51,11 +68,10 @@ impl World<'_> {
             },
             span,
         };
-        EarlyExports {
+        LateTaps {
             waits: waits.map(wait).collect(),
-            schedule: self.schedule_of_timeouts(),
-            deadline: self.deadline(),
-            workers: self.workers.clone(),
+            schedule: schedule.clone(),
+            is_memory_short: self.scenario.cramped,
         }
     }
 }

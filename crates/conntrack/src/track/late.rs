@@ -1,0 +1,74 @@
+//! Takes the slices of steps that the tracker has passed without their tap.
+
+use std::ops::Range;
+
+use crosstap_packet::{FlowKey, TapId};
+use crosstap_record::TrackerOutput;
+use crosstap_slice::for_each_key;
+use crosstap_timing::CaptureTime;
+
+use super::batch::TrackerScratch;
+use super::outlet::RecordOutlet;
+use super::siblings::SiblingSet;
+use super::tracker::Tracker;
+use crate::marks::owed::OwedTime;
+use crate::table::{LookUp, SlotHint};
+
+impl Tracker {
+    /// Says which taps have yet to give their packets from some time on, in place of those that it last said. Every record
+    /// that closes later than that names them, with the reason `tap_behind`. Call it before the tracker passes that time, and
+    /// again once late slices or a gap have shortened a debt.
+    pub fn set_owed(&mut self, debts: &[(TapId, CaptureTime)]) {
+        self.state.marks.owed = OwedTime::of(debts.to_vec());
+    }
+
+    /// As [`analyse`](Self::analyse), for a step that these taps owe. Each tap's steps ascend. The connections on their keys
+    /// become partial, and may be overdue, so [`advance`](Self::advance) or [`finish`](Self::finish) must move on before the next delta.
+    pub fn analyse_late(
+        &mut self,
+        scratch: &mut TrackerScratch,
+        step: Range<CaptureTime>,
+        slices: &[(TapId, &[u8])],
+        out: &mut impl TrackerOutput,
+    ) {
+        for &(tap, bytes) in slices {
+            for_each_key(bytes, |key| {
+                let hash = self.hash(&key);
+                self.state.marks.late_keys.insert(hash, tap, self.state.time.clock());
+            });
+        }
+        let (TrackerScratch { reader, batch, .. }, slots) = (scratch, &mut Vec::new());
+        RecordOutlet::with(out, |out| {
+            reader.read(step, slices, batch, |batch| {
+                for at in 0..batch.keys().len() {
+                    let (key, packets) = batch.packets(at);
+                    let (look_up, state) =
+                        (LookUp { hash: self.hash(key), hint: SlotHint::Several }, &mut self.state);
+                    match key {
+                        FlowKey::V4(key) => {
+                            SiblingSet::look_up(&mut self.v4, state, out, key, look_up, slots)
+                                .absorb_late_packets(packets)
+                        }
+                        FlowKey::V6(key) => {
+                            SiblingSet::look_up(&mut self.v6, state, out, key, look_up, slots)
+                                .absorb_late_packets(packets)
+                        }
+                    }
+                    self.enforce_budget(out);
+                }
+            });
+        });
+    }
+
+    /// A key is needed for as long as a new connection's marks can reach back to its late packets, and then while it has any
+    /// connection.
+    pub(super) fn forget_late_keys(&mut self) {
+        let Tracker { v4, v6, state, .. } = self;
+        let time = &state.time;
+        let began = time.silent_before(time.horizon());
+        let before = time.silent_before(time.forgotten_before(began).min(time.tried_since(began)));
+        let is_open =
+            |hash| [v4.hint(hash), v6.hint(hash)].iter().any(|hint| !matches!(hint, SlotHint::Absent));
+        state.marks.late_keys.forget(before, |hash| is_open(hash) || state.dormant.may_hold(hash));
+    }
+}

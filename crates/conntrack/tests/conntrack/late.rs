@@ -1,0 +1,306 @@
+//! Packets that come after the tracker has gone on without their tap.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crosstap_conntrack::Schedule;
+use crosstap_packet::{Flags, FlowKey, Side, TapId};
+use crosstap_record::{Handshake, PartialReason, PartialScope, Path, Record};
+use crosstap_slice::Grid;
+use crosstap_timing::{CaptureTime, Micros, SECOND};
+use crosstap_verify::{is_behind, late_connections_count_once};
+use rand::prelude::*;
+
+use crate::drive::{Shard, end_of, sightings_in, sorted, steps};
+use crate::schedule::random_schedule;
+use crate::sums::Sums;
+use crate::traffic::{self, Endpoints, Sighting, in_order};
+use crate::{DEFAULTS, IDLE, MS, RULES, START, random_below, seeds};
+
+/// The tracker goes on without a tap in a span of steps. From its end on, the tap pays so many steps with each.
+#[derive(Clone, Debug)]
+struct Stall {
+    tap: TapId,
+    span: Range<CaptureTime>,
+    pace: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Run {
+    schedule: Schedule,
+    step: Micros,
+    stalls: Vec<Stall>,
+    gaps: Vec<(TapId, Range<CaptureTime>)>,
+    /// The tracker is restored from its deltas after so many steps, again and again.
+    fails_after: u64,
+    budget_bytes: usize,
+}
+
+fn at(second: u64) -> CaptureTime {
+    START + second * SECOND
+}
+
+impl Run {
+    /// With the default settings, and a failover after every step.
+    fn with_stall(tap: TapId, seconds: Range<u64>) -> Run {
+        let stalls = vec![Stall { tap, span: at(seconds.start)..at(seconds.end), pace: 100 }];
+        Run {
+            schedule: DEFAULTS.into(),
+            step: 2 * SECOND,
+            stalls,
+            gaps: Vec::new(),
+            fails_after: 1,
+            budget_bytes: usize::MAX,
+        }
+    }
+
+    fn play(&self, sightings: &[Sighting]) -> (Vec<Record>, Sums) {
+        let (mut shard, grid) = (Shard::with_rules(self.schedule.clone()), Grid::new(self.step));
+        shard.set_budget(self.budget_bytes);
+        let (first, end) = (grid.floor(sightings[0].1.segment.time), grid.ceil(end_of(sightings)));
+        let (mut waiting, mut sent) = (sightings.to_vec(), BTreeMap::<TapId, CaptureTime>::new());
+        let (mut position, mut taken) = (first, 0);
+        while position < end || !sent.is_empty() {
+            let to = position + self.step;
+            // How far each tap that owes time has sent by this step.
+            for stall in &self.stalls {
+                if stall.span.contains(&position) {
+                    sent.entry(stall.tap).or_insert(position);
+                } else if let Some(sent) = sent.get_mut(&stall.tap) {
+                    *sent += stall.pace * self.step;
+                }
+            }
+            sent.retain(|_, sent| *sent < to);
+            let has_come = |(tap, packet): &mut Sighting| packet.segment.time < *sent.get(tap).unwrap_or(&to);
+            let come = Vec::from_iter(waiting.extract_if(.., has_come));
+            let (late, on_time) = come.split_at(come.partition_point(|(_, own)| own.segment.time < position));
+            for (tap, gap) in self.gaps.iter().filter(|(_, gap)| (position..to).contains(&gap.start)) {
+                shard.tracker.declare_gap(*tap, gap.clone());
+            }
+            steps(late, self.step).for_each(|(step, sightings)| shard.analyse_late(step, sightings));
+            shard.tracker.set_owed(&Vec::from_iter(sent.clone()));
+            shard.analyse(position..to, on_time);
+            shard.commit(to);
+            (position, taken) = (to, taken + 1);
+            if taken % self.fails_after == 0 {
+                shard.fail_over();
+            }
+        }
+        (sorted(shard.finish(position + 2 * DEFAULTS.idle_timeout)), shard.sums)
+    }
+
+    fn without_stalls(&self, sightings: &[Sighting]) -> (Vec<Record>, Sums) {
+        Run { stalls: Vec::new(), fails_after: u64::MAX, ..self.clone() }.play(sightings)
+    }
+}
+
+fn reasons(record: &Record) -> Vec<PartialReason> {
+    record.partial_reasons.iter().collect()
+}
+
+fn by_key(records: &[Record]) -> BTreeMap<FlowKey, Vec<&Record>> {
+    let mut keys = BTreeMap::<_, Vec<_>>::new();
+    records
+        .iter()
+        .for_each(|own| keys.entry(FlowKey::of(own.client, own.server).unwrap().0).or_default().push(own));
+    keys
+}
+
+/// A connection whose client is seen at tap `taps[0]`, and its server at `taps[1]`. It sends once a second.
+fn transfer(key: u32, taps: [TapId; 2], seconds: Range<u64>) -> Vec<Sighting> {
+    let mut ends = Endpoints::new(key, 7);
+    let mut packets = ends.establish(at(seconds.start), 10 * MS).to_vec();
+    for second in seconds.start + 1..seconds.end {
+        packets.extend([ends.data(at(second)), ends.send(at(second) + 10 * MS, Side::High, Flags::ACK, 0)]);
+    }
+    packets.extend(ends.close(at(seconds.end)));
+    packets.into_iter().map(|packet| (taps[packet.segment.sender as usize], packet)).collect()
+}
+
+#[test]
+fn only_the_records_that_close_in_a_stall_and_those_with_late_packets_are_partial() {
+    let connections = [
+        transfer(1, [0, 0], 0..3),
+        transfer(2, [0, 0], 0..60),
+        transfer(4, [0, 1], 0..60),
+        transfer(5, [1, 1], 50..60),
+    ];
+    let (sightings, run) = (in_order(connections.concat()), Run::with_stall(1, 14..28));
+    let (records, sums) = run.play(&sightings);
+    let marks = Vec::from_iter(
+        records.iter().map(|own| (reasons(own), own.missing_taps.to_vec(), own.partial_scope())),
+    );
+    let behind = |scope| (vec![PartialReason::TapBehind], vec![1], Some(scope));
+    let whole = (vec![], vec![], None);
+    assert_eq!(marks, [behind(PartialScope::OtherTaps), whole.clone(), behind(PartialScope::OwnTaps), whole]);
+    let (right, _) = run.without_stalls(&sightings);
+    assert_eq!([&records[1], &records[3]], [&right[1], &right[3]]);
+    assert_eq!(sums.sum("connections", |row| row.scope.is_none()), 4, "the first has been booked as whole");
+    let is_left_out = |row: &crate::sums::Row| row.scope == Some(PartialScope::OwnTaps);
+    assert!(
+        (1..100).contains(&sums.sum("packets", is_left_out)),
+        "only the periods of the stall are left out"
+    );
+}
+
+#[test]
+fn a_late_syn_gives_its_connection_its_true_start_and_its_count_that_minute() {
+    // The server is seen on time, and is counted by itself before the client's packets come.
+    let mut sightings = transfer(1, [1, 0], 60..100);
+    sightings[0].1.segment.time = at(60) - MS;
+    let (records, sums) = Run::with_stall(1, 58..80).play(&in_order(sightings));
+    let [record] = &records[..] else { panic!("{records:?}") };
+    assert_eq!((record.first_seen, record.last_seen), (at(60) - MS, at(100)));
+    assert_eq!((record.handshake, record.path), (Handshake::Complete, Path::Asymmetric));
+    assert_eq!([sums.by_minute("connections"), sums.by_minute("one_way")], [[1, 0], [0, 0]]);
+}
+
+#[test]
+fn late_packets_of_a_connection_whose_record_has_left_make_a_later_piece() {
+    let lone_syn = Endpoints::new(1, 7).syn(at(10));
+    let copied = transfer(1, [0, 0], 10..11).into_iter().flat_map(|(_, packet)| [(0, packet), (1, packet)]);
+    for sightings in [vec![(0, lone_syn), (1, lone_syn)], copied.collect(), transfer(1, [0, 1], 10..11)] {
+        let sightings = in_order(sightings);
+        let (records, sums) = Run::with_stall(1, 10..32).play(&sightings);
+        let origins = Vec::from_iter(records.iter().map(|record| record.resumed_from));
+        assert!(
+            origins.len() == 2 && origins.contains(&None) && origins.contains(&Some(at(10))),
+            "{records:?}"
+        );
+        assert!(records.iter().all(is_behind));
+        assert_eq!((sightings_in(&records), sums.sum("connections", |_| true)), (sightings.len(), 1));
+    }
+}
+
+#[test]
+fn a_slow_retry_of_tries_that_came_late_is_partial() {
+    let tries = [10, 11, 13, 17, 25, 55].map(|second| (1, Endpoints::new(1, 7).syn(at(second))));
+    let (records, _) = Run::with_stall(1, 10..20).play(&tries);
+    assert_eq!(Vec::from_iter(records.iter().map(reasons)), [[PartialReason::TapBehind]; 2]);
+}
+
+#[test]
+fn a_connection_with_late_packets_stays_partial_for_longer_than_the_resume_window() {
+    let sightings = in_order([transfer(1, [0, 1], 0..1500), transfer(2, [0, 1], 1450..1500)].concat());
+    let (records, _) = Run { fails_after: 100, ..Run::with_stall(1, 10..20) }.play(&sightings);
+    assert_eq!(Vec::from_iter(records.iter().map(is_behind)), [true, false]);
+}
+
+#[test]
+fn keys_with_late_packets_are_forgotten_once_they_can_mark_nothing() {
+    let mut shard = Shard::with_rules(DEFAULTS);
+    shard.commit(at(20));
+    let idle_bytes = shard.tracker.memory_bytes();
+    let syns = Vec::from_iter((0..1000).map(|key| (1, Endpoints::new(key, 7).syn(at(10)))));
+    shard.analyse_late(at(10)..at(12), &syns);
+    let bytes_at = |shard: &mut Shard, seconds: Range<u64>| {
+        seconds.step_by(2).for_each(|second| shard.commit(at(second)));
+        shard.tracker.memory_bytes() - idle_bytes
+    };
+    assert!(bytes_at(&mut shard, 22..620) > 8_000);
+    assert!(bytes_at(&mut shard, 620..720) < 1_000);
+}
+
+#[test]
+fn a_gap_still_marks_after_a_stall_of_the_same_tap_is_paid() {
+    let sightings = in_order(transfer(1, [0, 0], 0..60));
+    let (records, _) = Run { gaps: vec![(1, at(4)..at(6))], ..Run::with_stall(1, 14..28) }.play(&sightings);
+    assert_eq!((reasons(&records[0]), &records[0].missing_taps[..]), (vec![PartialReason::TapGap], &[1][..]));
+}
+
+#[test]
+fn owed_time_that_becomes_a_gap_is_no_late_gap_since_the_records_name_its_tap_already() {
+    let mut shard = Shard::with_rules(DEFAULTS);
+    shard.tracker.set_owed(&[(1, at(10))]);
+    shard.commit(at(34));
+    let is_late = |shard: &mut Shard, tap, from| shard.tracker.declare_gap(tap, at(from)..at(34)).is_some();
+    assert_eq!(
+        [(1, 10), (1, 8), (0, 10)].map(|(tap, from)| is_late(&mut shard, tap, from)),
+        [false, true, true]
+    );
+}
+
+fn random_stalls(rng: &mut StdRng, span: Range<CaptureTime>, longest: Micros, taps: TapId) -> Vec<Stall> {
+    let stalled = (0..taps).choose_multiple(rng, 2);
+    let stall = |tap| {
+        let start = span.start + random_below(rng, span.end - span.start);
+        Stall {
+            tap,
+            span: start..start + random_below(rng, longest),
+            pace: *[2, 5, 100].choose(rng).unwrap(),
+        }
+    };
+    stalled.into_iter().map(stall).collect()
+}
+
+#[test]
+fn unruly_late_packets_are_counted_once_change_no_whole_record_and_survive_failovers() {
+    let (mut behind, mut whole) = (0, 0);
+    for seed in seeds(200) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sightings = traffic::random(rng, 200);
+        let stalls = random_stalls(rng, START..end_of(&sightings), 2 * IDLE, traffic::TAPS);
+        let (fails_after, budget_bytes) = (rng.random_range(1..20), usize::MAX);
+        let mut schedule = Schedule::from(RULES);
+        random_schedule(rng).into_iter().filter(|_| seed % 2 == 1).for_each(|period| schedule.change(period));
+        let run = Run { schedule, step: 250 * MS, stalls, gaps: Vec::new(), fails_after, budget_bytes };
+        let ((records, sums), (right, _)) = (run.play(&sightings), run.without_stalls(&sightings));
+        assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
+        assert_eq!(sums.totals(), Sums::of(&records).totals(), "seed {seed}");
+        for record in &records {
+            assert!(is_behind(record) || right.contains(record), "seed {seed}: {record:?}");
+            let has_taps =
+                [&record.c2s, &record.s2c].iter().all(|own| own.taps.is_empty() == (own.sightings == 0));
+            assert!(has_taps, "seed {seed}: {record:?}");
+        }
+        assert_eq!(records, Run { fails_after: u64::MAX, ..run }.play(&sightings).0, "seed {seed}");
+        behind += records.iter().filter(|record| is_behind(record)).count();
+        whole += records.iter().filter(|record| record.partial_reasons.is_empty()).count();
+    }
+    assert!(behind > 1000 && whole > 1000, "{behind} {whole}");
+}
+
+#[test]
+fn generated_connections_with_late_packets_keep_their_times_their_taps_and_one_count() {
+    for seed in seeds(4) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let profile =
+            format!("carrier,packets=20,data=30%,seed={seed},taps=4,pps=1000,duration=60s,start=1800000000");
+        let sightings = traffic::generated(&profile);
+        let stalls = random_stalls(rng, at(5)..at(30), 26 * SECOND, 4);
+        let run = Run { stalls, fails_after: 3, ..Run::with_stall(0, 0..0) };
+        let ((records, sums), (right, _)) = (run.play(&sightings), run.without_stalls(&sightings));
+        assert_eq!(sums.totals(), Sums::of(&records).totals(), "seed {seed}");
+        let right = by_key(&right);
+        for (key, own) in by_key(&records) {
+            assert_eq!(
+                late_connections_count_once(&own, &right[&key], &DEFAULTS.into()),
+                Ok(()),
+                "seed {seed}"
+            );
+            assert!(
+                own.iter().all(|record| is_behind(record) || right[&key].contains(record)),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn late_packets_are_counted_and_marked_within_a_small_budget() {
+    let sightings =
+        traffic::generated("carrier,packets=20,data=30%,taps=4,pps=1000,duration=60s,start=1800000000");
+    let (right, _) = Run::with_stall(1, 0..0).play(&sightings);
+    for budget_bytes in [60_000, 200_000] {
+        let (records, sums) =
+            Run { budget_bytes, fails_after: 5, ..Run::with_stall(1, 10..32) }.play(&sightings);
+        assert_eq!(sightings_in(&records), sightings.len());
+        assert_eq!(sums.totals(), Sums::of(&records).totals());
+        let right = by_key(&right);
+        for (key, own) in by_key(&records) {
+            assert!(
+                own.iter().all(|record| !record.partial_reasons.is_empty() || right[&key].contains(record))
+            );
+        }
+    }
+}
