@@ -14,6 +14,8 @@ use super::socket::new_socket;
 /// Without the lists of virtual functions, which are only sent when asked for, a reply has about 2 KiB.
 const REPLY_BYTES: usize = 32 << 10;
 const HEADERS_LEN: usize = size_of::<nlmsghdr>() + size_of::<ifinfomsg>();
+/// The place of `tx_dropped` in a `struct rtnl_link_stats64`.
+const UNSENT: usize = 7;
 const GET_LINK: (u16, c_int) = (libc::RTM_GETLINK, libc::AF_UNSPEC);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,10 +123,8 @@ impl Links {
         request.extend(
             id.namespace.iter().flat_map(|number| encode(libc::IFLA_TARGET_NETNSID, &number.to_ne_bytes())),
         );
-        let len = request.len() as u32;
-        request[..4].copy_from_slice(&len.to_ne_bytes());
-        request[4..6].copy_from_slice(&kind.to_ne_bytes());
-        request[6..8].copy_from_slice(&((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes());
+        let header = header(kind, flags, request.len());
+        request[..header.len()].copy_from_slice(&header);
         request[16] = family as u8;
         request[20..24].copy_from_slice(&id.index.to_ne_bytes());
         self.socket.write_all(&request)
@@ -200,12 +200,35 @@ impl Links {
 
     /// How many frames a veth's other end has failed to send.
     pub fn unsent_by_peer(&mut self, link: &InterfaceState) -> io::Result<Option<u64>> {
-        Ok(link.peer.map(|peer| self.get(peer)).transpose()?.flatten().map(|peer| peer.counters.unsent))
+        match link.peer {
+            Some(LinkId { namespace: None, index }) => self.unsent(index),
+            Some(peer) => Ok(self.get(peer)?.map(|peer| peer.counters.unsent)),
+            None => Ok(None),
+        }
+    }
+
+    /// It costs the kernel far less than a whole description, but does not reach into other namespaces.
+    fn unsent(&mut self, index: c_int) -> io::Result<Option<u64>> {
+        const IFLA_STATS_LINK_64: u16 = 1;
+        /// The message's header, and a `struct if_stats_msg`.
+        const LEN: usize = size_of::<nlmsghdr>() + 12;
+        let mut request = header(libc::RTM_GETSTATS, 0, LEN);
+        request.extend([0, index, 1 << (IFLA_STATS_LINK_64 - 1)].into_iter().flat_map(c_int::to_ne_bytes));
+        self.socket.write_all(&request)?;
+        let Some(reply) = self.read_one()? else { return Ok(None) };
+        let counters =
+            attribute(reply.get(LEN..).unwrap_or_default(), IFLA_STATS_LINK_64).unwrap_or_default();
+        field(counters, 8 * UNSENT).map(u64::from_ne_bytes).map(Some)
     }
 
     /// `None` if there is no such interface.
     pub fn get(&mut self, id: LinkId) -> io::Result<Option<InterfaceState>> {
         self.ask(GET_LINK, 0, id, &[])?;
+        self.read_one()?.map(|reply| describe(reply, id.namespace)).transpose()
+    }
+
+    /// The reply to a question about one interface. `None` if there is no such interface.
+    fn read_one(&mut self) -> io::Result<Option<&[u8]>> {
         // The kernel has answered by the time the write returns.
         let len = self.socket.read(&mut self.reply)?;
         let reply = &self.reply[..len];
@@ -213,8 +236,14 @@ impl Links {
             let error = -c_int::from_ne_bytes(field(reply, size_of::<nlmsghdr>())?);
             return if error == libc::ENODEV { Ok(None) } else { Err(io::Error::from_raw_os_error(error)) };
         }
-        describe(reply, id.namespace).map(Some)
+        Ok(Some(reply))
     }
+}
+
+/// That of a request of this `RTM_` kind, which has `len` bytes in all.
+fn header(kind: u16, flags: c_int, len: usize) -> Vec<u8> {
+    let flags = (libc::NLM_F_REQUEST | flags) as u16;
+    [&(len as u32).to_ne_bytes()[..], &kind.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8]].concat()
 }
 
 fn describe(message: &[u8], namespace: Option<c_int>) -> io::Result<InterfaceState> {
@@ -277,7 +306,6 @@ fn counters(attributes: &[u8]) -> io::Result<Counters> {
     // Places in `struct rtnl_link_stats64`.
     const ERRORS: usize = 4;
     const DROPPED: usize = 6;
-    const UNSENT: usize = 7;
     /// Wrong lengths, overruns, wrong checksums, framing errors and full FIFOs.
     const KINDS_OF_ERROR: [usize; 5] = [10, 11, 12, 13, 14];
     const MISSED: usize = 15;

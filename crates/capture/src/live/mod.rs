@@ -350,7 +350,9 @@ impl Interface {
             list.iter_mut().for_each(|frame| frame.notes.has_own_stamp |= !frame.notes.is_sent);
         }
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
-        let has_lro = self.below.cards().chain([self.index]).any(|index| self.rings[0].socket.has_lro(index));
+        // XDP gets no merged frames: a driver refuses LRO beside it, or turns that off.
+        let has_lro = self.xdp.is_err()
+            && self.below.cards().chain([self.index]).any(|index| self.rings[0].socket.has_lro(index));
         let is_inexact = has_lro && list.iter().any(|frame| frame.notes.segment_len.is_some());
         let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
         let gap_until = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
@@ -389,6 +391,8 @@ impl Interface {
             return Err(fault());
         }
         let (mut dropped, is_misdated) = self.xdp.as_mut().map_or((0, false), |xdp| xdp.look(now_ns));
+        // That makes this round a gap.
+        self.was_up &= !is_misdated;
         dropped +=
             self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<u64>>()?;
         let had_outage = self.rings[0].socket.take_outage()?;
@@ -424,8 +428,7 @@ impl Interface {
         // A card restarts its queues when it gains or loses a program. A veth empties its own when it loses one.
         let has_restarted = has_changed && (self.is_card || link.xdp_program.is_none());
         let has_stayed = now.carrier_changes == before.carrier_changes && !has_restarted;
-        let is_whole = !is_misdated && self.end.is_none();
-        let is_up = has_members && !had_outage && link.has_carrier && has_stayed && is_whole;
+        let is_up = has_members && !had_outage && link.has_carrier && has_stayed && self.end.is_none();
         Ok((dropped + unsent + below.missed + now.missed.saturating_sub(before.missed), is_up))
     }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use super::clock::is_stamp_clock_shifted;
 use super::host_addresses::ip_addresses_behind;
 use super::link::{InterfaceState, LinkId, Links};
 use super::socket::Socket;
@@ -43,6 +44,8 @@ pub enum NoXdp {
     Merges,
     #[error("a real-time kernel may interrupt XDP")]
     RealTime,
+    #[error("the agent is in a time namespace, and cannot read the clock that XDP does")]
+    ShiftedClock,
     #[error("another capture ran on the port at this agent's start")]
     OtherCapture,
     #[error("an agent that was stopped, or another user's, had XDP on the port at this one's start")]
@@ -85,6 +88,9 @@ pub(super) fn start_xdp(
     const PATIENCE: Duration = Duration::from_secs(2);
     if wanted == CapturePath::Packet {
         return Err(NoXdp::NotWanted);
+    }
+    if is_stamp_clock_shifted() {
+        return Err(NoXdp::ShiftedClock);
     }
     let (index, began) = (link.id.index, Instant::now());
     loop {

@@ -22,6 +22,7 @@ pub const BPF_JLE: u32 = 0xb0;
 /// The kernel's functions, by their places in `enum bpf_func_id`. None is reserved for programs under the GPL.
 pub mod helper {
     pub const MAP_LOOKUP_ELEM: i32 = 1;
+    pub const KTIME_GET_NS: i32 = 5;
     pub const GET_SMP_PROCESSOR_ID: i32 = 8;
     pub const TAIL_CALL: i32 = 12;
     pub const SKB_LOAD_BYTES: i32 = 26;
@@ -31,7 +32,6 @@ pub mod helper {
     pub const RINGBUF_OUTPUT: i32 = 130;
     pub const XDP_GET_BUFF_LEN: i32 = 188;
     pub const XDP_LOAD_BYTES: i32 = 189;
-    pub const KTIME_GET_TAI_NS: i32 = 208;
 }
 
 #[derive(Clone, Copy)]

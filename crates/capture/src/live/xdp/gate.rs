@@ -22,7 +22,7 @@ use crate::live::bpf::{
 };
 use crate::live::mapping::Mapping;
 
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 /// So many agents can capture one port.
 pub const SEATS: u32 = 4;
 
@@ -88,6 +88,12 @@ impl Board {
 
     fn set(&self, at: i16, word: u64) {
         self.memory.word(at as usize).store(word, Ordering::Release);
+    }
+
+    /// The seats that may have a recorder.
+    pub fn seated(&self) -> impl Iterator<Item = u32> {
+        let bits = self.memory.word(SEATED as usize).load(Ordering::Relaxed);
+        (0..SEATS).filter(move |seat| bits & 1 << seat != 0)
     }
 
     /// Only the holder of the seat's name may call this.
@@ -160,7 +166,7 @@ impl Board {
             .load(BPF_W, word, (FRAME, PKT_TYPE))
             .jump_if((word, BPF_JEQ, Number(libc::PACKET_OUTGOING.into())), sent);
         program.jump_if((word, BPF_JNE, Number(libc::PACKET_OTHERHOST.into())), done);
-        program.set_address(board, &self.map, 0).call(helper::KTIME_GET_TAI_NS);
+        program.set_address(board, &self.map, 0).call(helper::KTIME_GET_NS);
         for (at, test) in [(DROP_UNTIL, BPF_JGT), (CLEAR_FROM, BPF_JLT)] {
             program.load(BPF_DW, word, (board, at)).jump_if((RESULT, test, In(word)), done);
         }
@@ -216,7 +222,7 @@ impl Board {
         let [hosts, decided] = program.labels();
         self.find_desk(program.set(FRAME, In(ARGUMENTS[0])));
         program.store(BPF_DW, (DESK, BUSY), Number(1));
-        program.call(helper::KTIME_GET_TAI_NS).store(BPF_DW, (DESK, STAMP), In(RESULT));
+        program.call(helper::KTIME_GET_NS).store(BPF_DW, (DESK, STAMP), In(RESULT));
 
         program.set(notes, Number(PASSES.into())).set_address(board, &self.map, 0);
         load_bounds(&mut program, [data, end]).jump_if_short([data, end], 14, decided);

@@ -13,7 +13,6 @@ use std::time::Duration;
 use libc::c_int;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::gate::SEATS;
 use super::port::Port;
 use super::seat::Seat;
 use crate::live::clock::stamp_clock_ns;
@@ -22,7 +21,7 @@ use crate::live::link::{LinkChanges, LinkId, Links};
 
 pub const LEASE: Duration = Duration::from_secs(2);
 /// It also wakes at each change of an interface or an address.
-const TURN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
+const TURN: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000_000 };
 
 pub struct Keeper {
     watch: Arc<Watch>,
@@ -84,7 +83,8 @@ impl Watch {
             has_changed = self.look(&mut links, changes.take() || has_changed).is_err();
             self.seat.answer(self.port.descriptors());
             // An agent that was killed has left its recorder.
-            for empty in (0..SEATS).filter_map(|number| Seat::take(self.port.gate, number)) {
+            let others = self.port.board.seated().filter(|&number| number != self.seat.number);
+            for empty in others.filter_map(|number| Seat::take(self.port.gate, number)) {
                 self.port.board.remove_recorder(empty.number);
             }
         }

@@ -103,7 +103,7 @@ pub struct Lane {
     head: u64,
     settled_ns: u64,
     drops: u64,
-    /// How far the stamps' clock is ahead of the wall clock.
+    /// How far the wall clock is ahead of the stamps'.
     offset_ns: u64,
     progress: Progress,
 }
@@ -130,7 +130,7 @@ impl Lane {
     pub fn look(&mut self, board: &Board, now_ns: u64, offset_ns: u64) -> u64 {
         self.offset_ns = offset_ns;
         self.settled_ns =
-            board.busy_since(self.cpu).map_or(now_ns, |stamp_ns| stamp_ns.saturating_sub(offset_ns));
+            board.busy_since(self.cpu).map_or(now_ns, |stamp_ns| stamp_ns.wrapping_add(offset_ns));
         let state = self.cpu * CPU_BYTES;
         let read = |at: i16| self.pool.state_memory.word(state + at as usize).load(Ordering::Acquire);
         let drops = read(state::DROPS);
@@ -197,7 +197,7 @@ unsafe fn found_at(memory: &Mapping, start: usize, at: usize, offset_ns: u64) ->
     // SAFETY: nor these.
     let data = unsafe { memory.bytes(offset, len.into()) };
     Found {
-        stamp_ns: u64::from_ne_bytes(field(entry, entry::STAMP as usize)).saturating_sub(offset_ns),
+        stamp_ns: u64::from_ne_bytes(field(entry, entry::STAMP as usize)).wrapping_add(offset_ns),
         offset,
         data,
         wire_len: u32::from_ne_bytes(field(entry, entry::WIRE_LEN as usize)),
