@@ -25,7 +25,8 @@ SAMPLE = f"s3://{BUCKET}/sample"
 PATIENCE_S = 300
 # The late tap's watermark is known only to the batch, so records are counted in spans that divide any usual batch.
 FILES_QUERY = """SELECT parse_filename(filename) AS name, epoch_ms(last_seen) // 250 * 250000 AS seen_us,
-    partial_reasons::VARCHAR AS reasons, count(*) AS records, sum(c2s_sightings + s2c_sightings)::BIGINT AS sightings
+    partial_reasons::VARCHAR AS reasons, partial_scope::VARCHAR AS scope,
+    count(*) AS records, sum(c2s_sightings + s2c_sightings)::BIGINT AS sightings
     FROM read_parquet('{}/*.parquet', filename = true) GROUP BY ALL"""
 
 

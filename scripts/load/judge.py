@@ -79,9 +79,14 @@ def give_up(notes: Path, plan: Plan) -> tuple[float, float]:
     return mark_us, min(at * 1e6, mark_us + GIVE_UP_WITHIN_S * 1e6)
 
 
-def delays(notes: Path, plan: Plan, rows: list[Note], time: str = "at") -> list[tuple[float, float, int]]:
+def has_late_packets(row: Note) -> bool:
+    return "tap_behind" in (row["reasons"] or "") and row["scope"] == "own_taps"
+
+
+def delays(notes: Path, plan: Plan, start: int, rows: list[Note], time: str = "at") -> list[tuple[float, float, int]]:
     """For each row: its delay from the late tap's watermark to the listing that first showed its file, the time
     of that listing, and its records. Past a lost tap's last watermark, no deadline begins until that tap is given up.
+    Nor does that of a record with late packets until the cut ends.
 
     With `time="absent_at"` it goes by the last listing that lacked the file, which gives the least possible delay."""
     watcher, (lost_from_us, given_up_us) = notes / plan.watcher, give_up(notes, plan)
@@ -94,6 +99,8 @@ def delays(notes: Path, plan: Plan, rows: list[Note], time: str = "at") -> list[
         passed_us = batches[min(bisect.bisect_right(ends_us, row["seen_us"]), len(batches) - 1)][1]
         if row["seen_us"] >= lost_from_us:
             passed_us = max(passed_us, given_up_us)
+        if plan.cut_ends_at is not None and has_late_packets(row):
+            passed_us = max(passed_us, (start + plan.cut_ends_at) * 1e6)
         arrived = arrivals.get(row["name"], float("inf"))
         found.append((arrived - passed_us / 1e6, arrived, row["records"]))
     return found
@@ -117,7 +124,7 @@ def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: 
     for row in rows:
         reasons.update(dict.fromkeys(re.findall(r"\w+", row["reasons"] or ""), row["records"]))
     print(f"records: {records} in the sink, {ledger['records']} in the ledger; partial: {dict(reasons)}")
-    found = delays(notes, plan, rows)
+    found = delays(notes, plan, start, rows)
     late = sum(count for delay, _, count in found if delay > DEADLINE_S)
     worst: dict[float, float] = {}
     for delay, arrived, _ in sorted(found):
@@ -127,7 +134,8 @@ def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: 
         ", ".join(f"{at:.0f}: {worst[at]:.1f}" for at in sorted(worst)),
     )
     print(f"worst delay {max(found)[0]:.2f} s, {late} late; median of files {median_of_files(found):.1f} s")
-    least = delays(notes, plan, rows, "absent_at")
+    # `status` dates late packets by when a shard has taken them, which the notes do not show.
+    least = delays(notes, plan, start, [row for row in rows if not has_late_packets(row)], "absent_at")
     surely_late = sum(count for delay, _, count in least if delay > DEADLINE_S + STATUS_ERROR_S)
     print(f"late by `status`: {ledger['late_records']}; by the listings: {surely_late} to {late}")
     # The end of the feeds closes every open connection at once, which a real cluster never sees.
@@ -137,7 +145,7 @@ def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: 
     print(f"before the feeds ended: worst delay {worst_flowing:.2f} s, {flowing_late} late")
     verdicts = [path.read_text() for path in notes.glob("*/verify.log")]
     print(*(line for text in verdicts for line in text.splitlines()[:4]), sep="\n")
-    # A tap that is cut off is waited for until records are due, so that time is spent on purpose.
+    # A site cut takes a failover, and a wait for its taps.
     flowing_limit_s = DEADLINE_S if plan.cuts_taps else FLOWING_LIMIT_S
     failed = {
         "the counters do not balance": len(set(packets)) > 1 or records != ledger["records"],

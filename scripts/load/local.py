@@ -79,6 +79,7 @@ def make_plan(args: argparse.Namespace) -> tuple[Plan, dict[str, str]]:
         node_options=[f"--memory={args.memory}", *([f"--workers={args.workers}"] if args.workers else [])],
         sample=args.sample,
         cuts_taps=args.cut_site_at is not None,
+        cut_ends_at=None if args.cut_site_at is None else args.cut_site_at + args.back_after,
         strict_clock=True,
         addresses=addresses | {WATCHER: sites.HUB_ADDRESS},
     )

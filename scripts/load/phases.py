@@ -114,7 +114,7 @@ def main() -> None:
 
     rows = [row for path in args.notes.glob("*/files.json") for row in json.loads(path.read_text())]
     rows = [row for row in rows if begin <= row["seen_us"] / 1e6 < end]
-    ends_us, found = sorted(released), delays(args.notes, plan, rows)
+    ends_us, found = sorted(released), delays(args.notes, plan, start, rows)
     exported: dict[int, dict[str, float]] = defaultdict(dict)
     for row, (delay, _, _) in zip(rows, found):
         of_batch, node = exported[bisect.bisect(ends_us, row["seen_us"])], row["name"].partition("-")[0]

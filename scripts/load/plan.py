@@ -34,6 +34,8 @@ class Plan:
     sample: int = 1000
     # Whether a fault cuts taps off. Partial records may then fall short of the truth.
     cuts_taps: bool = False
+    # The second of the run in which they can be heard again, if they can.
+    cut_ends_at: int | None = None
     # The tap machines that are cut off until the feeds have ended. Their agents then learn what had been counted.
     lost_tap_hosts: list[str] = field(default_factory=list)
     # Whether a deadline runs from the sealing of a batch also while a lost tap is waited for.

@@ -12,7 +12,9 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::{Sharding, runs};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
-use crosstap_verify::{Closings, earlier_tries, exposure, is_in_reference, late_connections_count_once};
+use crosstap_verify::{
+    Closings, earlier_tries, exposure, is_hurt, is_in_reference, late_connections_count_once,
+};
 
 use crate::deadlines::Deadlines;
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
@@ -35,12 +37,10 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         let (at, changes_before) = (world.capture_time(*arrived), world.raft.changes_before[name]);
         let keep = |record: Record| {
             closings.add(&path, &record);
-            arrivals.push(Arrival {
-                seen: record.last_seen,
-                heard: late.heard_in(&record, record.last_seen),
-                at,
-                changes_before,
-            });
+            // Where faults overlap, nothing tells when a shard could take late packets.
+            let is_undated = world.scenario.storm && is_hurt(&record);
+            let heard = if is_undated { at } else { late.heard_in(&record, record.last_seen) };
+            arrivals.push(Arrival { seen: record.last_seen, heard, at, changes_before });
             exported.entry(key_of(&record)).or_default().push((record, at));
         };
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");

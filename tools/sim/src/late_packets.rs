@@ -67,7 +67,7 @@ fn play_with(scenario: &Scenario, script: impl FnOnce(&mut World)) -> Run {
             .agents
             .iter()
             .flat_map(|agent| &agent.acks)
-            .any(|ack| ack.status != AckStatus::Counted),
+            .any(|ack| matches!(ack.status, AckStatus::Refused | AckStatus::Dropped)),
         late_records: world.raft.cluster.totals.late_records,
     }
 }
@@ -187,6 +187,23 @@ fn a_tap_may_be_retired_while_it_owes_time() {
         assert_eq!(
             play(&scenario(&[stall(), fault(Kind::TapRetired, 30_000 + after_ms, 2)])).late_records,
             0
+        );
+    }
+}
+
+#[test]
+fn a_successor_may_take_over_while_its_tap_pays_its_debt() {
+    let calm = play(&scenario(&[]));
+    let cut = Fault { node: Some(0), ..fault(Kind::CutSite, 30_000, 20) };
+    for (trouble, at_ms) in [(stall(), 50_050), (stall(), 51_000), (cut, 45_000), (cut, 50_050)] {
+        let run = play_with(&Scenario { sites: 3, nodes: 6, ..scenario(&[trouble]) }, |world| {
+            world.run_until(SteadyTime::from_millis(at_ms)).unwrap();
+            world.start_successor(0);
+        });
+        assert_eq!(
+            (run.has_refused, run.late_records, run.connections()),
+            (false, 0, calm.connections()),
+            "{at_ms} ms"
         );
     }
 }

@@ -15,12 +15,7 @@ const CATCH_UP: Micros = Micros::from_secs(12);
 impl World<'_> {
     pub fn late_taps(&self) -> LateTaps {
         let silences = self.silences().into_iter().map(|silence| {
-            // Nobody hears a tap while all nodes are down.
-            let outages = self.begun.iter().filter(|fault| fault.kind == Kind::PowerCut);
-            let heard = outages.fold(silence.span.end, |heard, cut| {
-                if cut.at <= heard { heard.max(cut.at + cut.duration) } else { heard }
-            });
-            let [from, until] = [silence.span.start, heard].map(|time| self.capture_time(time));
+            let [from, until] = [silence.span.start, silence.span.end].map(|time| self.capture_time(time));
             let is_given_up =
                 |give_up: &GiveUp| give_up.tap == silence.tap && give_up.at + LINK_TIMEOUT < silence.span.end;
             let is_in_time =

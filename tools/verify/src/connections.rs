@@ -4,6 +4,7 @@ use crosstap_record::{Direction, Handshake, Inferred, Record, Traffic};
 use crosstap_timing::CaptureTime;
 
 use crate::entry::key_of;
+use crate::is_hurt;
 
 /// Each connection's pieces.
 pub fn connections<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Vec<&'a Record>> {
@@ -40,6 +41,21 @@ pub fn late_successes(connections: &[Vec<&Record>]) -> Traffic {
         moved.counts[Traffic::RETRANSMISSIONS] += retries;
     }
     moved
+}
+
+/// The packets of the tries that may have come before or after their handshake's success. Where pieces of late packets are
+/// among several later ones, their times do not tell in which order they were analysed.
+pub(crate) fn unordered_tries(connections: &[Vec<&Record>]) -> i64 {
+    let is_unordered = |pieces: &&Vec<&Record>| {
+        pieces.len() > 2
+            && pieces.iter().any(|piece| is_hurt(piece))
+            && pieces.iter().any(|piece| is_established(piece))
+    };
+    let later = connections.iter().filter(is_unordered).flat_map(|pieces| &pieces[1..]);
+    later
+        .filter(|piece| !is_established(piece))
+        .map(|piece| (piece.c2s.packets + piece.s2c.packets).cast_signed())
+        .sum()
 }
 
 /// The `lost_` columns and `spurious_retransmissions` are null until the handshake has succeeded.

@@ -39,7 +39,7 @@ pub fn is_behind(record: &Record) -> bool {
 }
 
 /// Whether a record admits that its own counts may have suffered from a late tap.
-pub(crate) fn is_hurt(record: &Record) -> bool {
+pub fn is_hurt(record: &Record) -> bool {
     is_behind(record) && record.partial_scope() == Some(PartialScope::OwnTaps)
 }
 

@@ -28,7 +28,7 @@ use crosstap_traffic::{Block, Sample, Traffic, key_hash};
 pub use deadline::{DEADLINE, Deadline};
 use entry::Entry;
 pub use events::{Closings, PacketTimes};
-pub use late::{HARMLESS, LateTaps, Wait, is_behind, late_connections_count_once, may_split};
+pub use late::{HARMLESS, LateTaps, Wait, is_behind, is_hurt, late_connections_count_once, may_split};
 use rayon::prelude::*;
 pub use report::{Agreement, Fault, Measure, Report, Totals};
 pub use resumption::{earlier_tries, exposure, is_in_reference};

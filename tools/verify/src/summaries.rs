@@ -13,7 +13,7 @@ use crosstap_export::summary::{
 use crosstap_record::{PartialReason, Path, Record, Traffic};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::connections::{connections, late_successes};
+use crate::connections::{connections, late_successes, unordered_tries};
 use crate::entry::key_of;
 use crate::late::is_hurt;
 use crate::late::meets_other_timeouts;
@@ -77,7 +77,14 @@ impl Summaries {
         let records: Vec<_> = records.into_iter().collect();
         let (connections, mut all) = (connections(records.iter().copied()), Aggregate::default());
         self.minutes.values().for_each(|minute| all.merge(&total(&minute.summary)));
-        let differ = sums_of(&connections).into_iter().filter(|&(column, sum)| sum != sum_of(&all, column));
+        let of_tries = [Traffic::HANDSHAKE_PACKETS, Traffic::HANDSHAKE_RETRIES, Traffic::RETRANSMISSIONS];
+        let slack = |column| match of_tries.iter().any(|&at| Traffic::COLUMNS[at] == column) {
+            true => unordered_tries(&connections),
+            false => 0,
+        };
+        let differ = sums_of(&connections)
+            .into_iter()
+            .filter(|&(column, sum)| (sum - sum_of(&all, column)).abs() > slack(column));
         differ
             .map(|(column, sum)| format!("{column}: {} in summaries, {sum} in records", sum_of(&all, column)))
             .chain(self.differences_in_missing_taps(&records, labels))

@@ -98,4 +98,17 @@ mod tests {
         envelope.dates.held.push((CaptureTime::from_micros(5), WallTime::from_micros(90)));
         assert_eq!(dates(open(&envelope.encode())), (Some(9), vec![(3, 70), (5, 90)]));
     }
+
+    #[test]
+    fn a_wait_of_0_8_0_says_how_far_its_taps_were_behind() {
+        // Tap 3 is awaited and stands at 70 us, at 100 us. The tracker's changes are one byte.
+        let delta = Bytes::from_static(&[5, 0, 1, 3, 1, 3, 70, 100, 70, 0, 0, 0, 80, 42]);
+        let (old, changes) = EnvelopeHeader::open(std::slice::from_ref(&delta)).unwrap();
+        assert_eq!(changes, [[42]]);
+        let again = EnvelopeHeader::open(&[old.encode().into()]).unwrap().0;
+        for Dates { behind, present, sealed, .. } in [old.dates, again.dates] {
+            assert_eq!(behind, [(3, CaptureTime::from_micros(70))]);
+            assert_eq!([present, sealed].map(CaptureTime::as_micros), [100, 80]);
+        }
+    }
 }
