@@ -119,7 +119,7 @@ impl FullState {
         }
         pair.follow_resent_frames(tap, segment, payloads);
         let cut = pair.sender.follow_recut(tap, segment, pair.peer, payloads);
-        let (mss, merged_rests) = pair.sender.merged_parts(segment).unwrap_or((mss, 0));
+        let (mss, merged_rests) = pair.sender.merged_parts(segment, mss).unwrap_or((mss, 0));
         let mut context = SegmentContext {
             merged_rests,
             rtt,

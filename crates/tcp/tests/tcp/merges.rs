@@ -149,9 +149,28 @@ fn merged_flights(flights: &[Vec<Sighting>], acks: &[(f64, u32)]) -> Record {
 
 #[test]
 fn a_merged_retransmission_that_ends_in_a_short_segment_puts_no_loss_on_the_link() {
-    let lengths = [1_428, 1_428, 1_428, 121];
+    let lengths = [1_440, 1_440, 1_440, 121];
     let flights = [flight(100.0, 1_000, &lengths), flight(400.0, 1_000, &lengths)];
-    let c2s = merged_flights(&flights, &[(410.0, 5_405)]).c2s;
+    let c2s = merged_flights(&flights, &[(410.0, 5_441)]).c2s;
+    assert_eq!((c2s.retransmissions, losses(&c2s)), (Some(4), [0, 0, 4].map(Some)));
+}
+
+#[test]
+fn a_short_message_is_not_taken_for_the_size_of_merged_segments() {
+    let frames =
+        [flight(100.0, 1_000, &[1_350]), flight(110.0, 2_350, &[4_121]), flight(400.0, 2_350, &[4_121])];
+    assert_eq!(merged_flights(&frames, &[(410.0, 6_471)]).c2s.retransmissions, Some(3));
+}
+
+#[test]
+fn a_short_retransmission_before_whole_ones_leaves_the_counts_of_merged_frames() {
+    let flights = [
+        flight(100.0, 1_000, &[1_332, 1_428, 1_428, 1_428, 1_428, 1_428]),
+        flight(400.0, 1_000, &[1_332]),
+        flight(440.0, 3_760, &[1_428]),
+        flight(480.0, 6_616, &[1_428; 2]),
+    ];
+    let c2s = merged_flights(&flights, &[(410.0, 3_760), (450.0, 6_616), (490.0, 9_472)]).c2s;
     assert_eq!((c2s.retransmissions, losses(&c2s)), (Some(4), [0, 0, 4].map(Some)));
 }
 

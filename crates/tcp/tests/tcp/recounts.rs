@@ -128,6 +128,17 @@ fn headers_with_only_timestamps_beside_a_sampled_mirror_are_counted_rightly() {
     assert_right_beside_a_sampled_mirror(false, true);
 }
 
+/// The slow clock shows it last, with numbers that are old by then.
+#[test]
+fn a_sprayed_ack_of_a_short_connection_is_no_sample() {
+    for headers in ALL_HEADERS {
+        let acks = (1..5).map(|count| ack(60.0 + f64::from(count), count).at(if count == 2 { C } else { B }));
+        let sent = (0..4).map(|index| data(50.0 + f64::from(index), index));
+        let shown = dressed(after_handshake(sent.chain(acks)), headers);
+        assert_eq!(record(&shifted(&shown, C, 25.0)).s2c.packets, 5, "{headers:?}");
+    }
+}
+
 #[test]
 fn a_ttl_that_changes_by_one_changes_no_count() {
     assert_bounds(Scene::TtlChangeByOne, [[0, 0]; 3]);

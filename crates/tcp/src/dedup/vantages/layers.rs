@@ -10,7 +10,7 @@ use super::Vantages;
 use super::ledger::LEAST_LAYERED;
 use super::loss_between::PARTIAL_SHARE;
 use super::vantage::Vantage;
-use crate::connection::{FullState, HalfConnection};
+use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::sequence::Stream;
 
 impl Vantages {
@@ -69,6 +69,11 @@ impl Vantages {
             && self.list.iter().all(|vantage| vantage.active && vantage.ttl == self.list[0].ttl)
             && (sightings / 3..sightings - sightings / 3).contains(&self.copies)
             && self.on_route().count() > 2
+    }
+
+    /// Whether they only share the packets out. Bare duplicate ACKs at such taps match by chance.
+    fn is_one_layer(&self, is_sprayed: bool) -> bool {
+        is_sprayed && !self.series_score.is_firm() && self.list.iter().all(|own| own.ttl == self.list[0].ttl)
     }
 
     /// Whether there are several, and each has shown every packet that they have counted.
@@ -132,11 +137,12 @@ impl FullState {
     /// Whether a ledger doubts the counts, and no layers have been found that explain them.
     pub fn has_doubted_packets(&self) -> bool {
         let [low, high] = &self.halves;
+        let is_sprayed = (low.seen | high.seen).contains(SeenFlags::SPRAYED);
         let is_doubted = |side: Side| {
             let ((sender, peer), has_frames) =
                 (self.pair(side), self.payloads[side as usize].has_longer_frames());
             sender.vantages.as_ref().is_some_and(|own| {
-                (own.doubts_packets(peer) && !own.all_show_each(sender))
+                (own.doubts_packets(peer) && !own.is_one_layer(is_sprayed) && !own.all_show_each(sender))
                     && own.volume_in_series(sender, peer, has_frames).is_none()
             })
         };

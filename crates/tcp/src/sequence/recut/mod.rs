@@ -46,6 +46,12 @@ impl Recut {
         seq - self.start < self.end - self.start
     }
 
+    /// Whether a later segment is resent whole before any rest has come. The first part was then only a short segment.
+    fn is_refuted_by(&self, segment: &Segment) -> bool {
+        (self.covers(segment.seq()) && self.rested == self.start)
+            && (segment.len == self.whole.into() && segment.seq() - self.start >= self.whole.into())
+    }
+
     /// What a segment is that follows `offset` bytes of parts. Those start where a packet did.
     fn place(&self, segment: &Segment, offset: u32) -> Cut {
         let (whole, part) = (u32::from(self.whole), u32::from(self.part));

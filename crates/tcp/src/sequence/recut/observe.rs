@@ -31,6 +31,10 @@ impl HalfConnection {
             return Cut::AsBefore;
         }
         let known = self.stream.loss.boxed().and_then(|boxed| boxed.recut);
+        if known.is_some_and(|recut| tap == self.tap && recut.is_refuted_by(segment)) {
+            self.stream.loss.edit(|boxed| boxed.recut = None);
+            return Cut::AsBefore;
+        }
         if let Some(cut) = known.and_then(|recut| self.place_in(recut, tap, segment)) {
             return cut;
         }
@@ -46,7 +50,7 @@ impl HalfConnection {
 
     /// If a tap has merged parts that another has shown singly, their size, and how many of them are rests.
     #[inline]
-    pub fn merged_parts(&self, frame: &Segment) -> Option<(SegmentSize, u32)> {
+    pub fn merged_parts(&self, frame: &Segment, size: SegmentSize) -> Option<(SegmentSize, u32)> {
         let recut = self.stream.loss.boxed()?.recut.filter(|own| own.covers(frame.seq()))?;
         let (part, start) = (u32::from(recut.part).max(1), frame.seq() - recut.start);
         let is_rest = |&offset: &u32| {
@@ -54,7 +58,7 @@ impl HalfConnection {
             recut.place(&own, start.wrapping_add(offset)) == Cut::Rest
         };
         let rests = || (0..frame.len).step_by(part as usize).filter(is_rest).count() as u32;
-        (frame.len > recut.whole.into() && self.vantages.is_some())
+        (size.segments_in(frame.len) > 1 && self.vantages.is_some())
             .then(|| (SegmentSize::Known(part), rests()))
     }
 

@@ -5,6 +5,7 @@ use crosstap_packet::Segment;
 use super::{LEAST_USUAL_BYTES, MAX_UNMERGED_BYTES, SegmentSize};
 use crate::connection::{FullState, Payloads, SeenFlags};
 use crate::sequence::Mss;
+use crate::sequence::rests::ethernet_room;
 
 /// The default MSS (RFC 9293, section 3.7.1), less timestamps.
 const LEAST_BYTES: u32 = 524;
@@ -39,18 +40,12 @@ impl FullState {
         // The MSS is rounded up, and includes the options.
         let is_full =
             |bytes| (mss.saturating_sub(2 * u32::from(Mss::UNIT)).max(LEAST_BYTES)..mss).contains(&bytes);
-        // Then those are the full ones, and the longest so far was not.
-        let fills_longer =
-            |count: u32| segment.len.is_multiple_of(4 * count) && segment.len / count > longest;
+        // With a short last segment, the frame's length does not show that the longest so far was a full one.
+        let is_in_longest = || segment.len.is_multiple_of(longest) || longest == ethernet_room(segment);
         match mss {
             0 if segment.len <= MAX_UNMERGED_BYTES || has_handshake() => SegmentSize::Whole,
             0 => SegmentSize::inferred(segment.len, payloads),
-            _ if segment.len > mss
-                && is_full(longest)
-                && (segment.len.is_multiple_of(longest) || !fills_longer(segment.len.div_ceil(mss))) =>
-            {
-                SegmentSize::Known(longest)
-            }
+            _ if segment.len > mss && is_full(longest) && is_in_longest() => SegmentSize::Known(longest),
             _ => SegmentSize::Known(mss),
         }
     }

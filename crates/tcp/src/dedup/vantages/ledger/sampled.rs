@@ -4,6 +4,7 @@
 //! does: one vantage has been there from start to end, and nearly all that the others have shown looks like its copies.
 
 use super::Volume;
+use super::verdict::PACKETS_PER_SAMPLE;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::vantages::Vantages;
 use crate::dedup::vantages::loss_between::PARTIAL_SHARE;
@@ -12,6 +13,9 @@ use crate::sequence::SequenceCounters;
 
 /// The link or the other mirror drops fewer than one sample in this many. A parallel tap has far more packets of its own.
 const SAMPLES_PER_DROP: i64 = 4;
+
+/// Spraying seldom gives one tap so many, and the other none of its own.
+const LEAST_PACKETS: i64 = 12;
 
 impl Vantages {
     /// Its packets and bytes, if the whole direction bears out that all which looks like a copy is one. It `has_frames`
@@ -67,7 +71,8 @@ impl Vantages {
         let is_part = |part: i64, all: i64| part <= all - all / PARTIAL_SHARE.cast_signed();
         let is_sampled = (samples.packets > 0 && is_part(samples.packets, whole.packets))
             && (!has_frames || is_part(samples.bytes, whole.bytes))
-            && !self.may_share_out(sender, peer);
+            && !self.may_share_out(sender, peer)
+            && self.rules_out_chance(whole.packets, samples.packets, peer);
         let counters = sender.stream.counters();
         // Bare retransmissions that have taken another route look like samples, but the vantages are sure of them.
         let agrees = (self.in_series() || counted.bytes >= by_vantages.bytes)
@@ -77,6 +82,17 @@ impl Vantages {
         let volume = if is_blind || counted.packets == whole.packets { whole } else { counted };
         (is_full && is_sampled && agrees && counters.old == SequenceCounters::default().old)
             .then(|| volume.at_most(Volume::of(sender.sightings, sender.sighted_bytes)))
+    }
+
+    /// A sprayed tap with a slow clock also shows only old numbers, if the direction is short. It has the other's TTL.
+    fn rules_out_chance(&self, packets: i64, samples: i64, peer: &HalfConnection) -> bool {
+        let has_matched = |own: &Vantages| {
+            (own.series_score.is_firm() || own.recount.as_ref().is_some_and(|recount| recount.was_in_series))
+                || own.ledger().is_some_and(|ledger| ledger.shows_series())
+        };
+        let is_routed = self.list.iter().any(|own| own.ttl != self.list[0].ttl);
+        (has_matched(self) || peer.vantages.as_deref().is_some_and(has_matched))
+            || (packets >= LEAST_PACKETS && (is_routed || packets / PACKETS_PER_SAMPLE >= samples))
     }
 
     /// Whether the packets may be sprayed, or a tap may show them with several TTLs by turns.

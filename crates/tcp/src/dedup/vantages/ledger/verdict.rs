@@ -12,7 +12,7 @@ const LEAST_REWRITTEN: u32 = 4;
 /// Spraying seldom gives a lane so many segments in a row...
 const LEAST_RUN: u8 = 6;
 /// ...or under one packet in this many.
-const PACKETS_PER_SAMPLE: i64 = 5;
+pub(super) const PACKETS_PER_SAMPLE: i64 = 5;
 /// Bare packets in parallel lanes may match a few times.
 const LEAST_BARE_MATCHES: u32 = 4;
 /// A series has shown by so many sightings whether it is sprayed or sampled.
