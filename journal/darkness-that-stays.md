@@ -53,7 +53,7 @@ That rule needs connections that the tap shows both ways, and judged the tap as 
 | A side's darkness is a gap at once | Every change of route on one side, and every server that is shut down, would mark a tap for good. Reasoned |
 | Tag each packet with its side | Some instructions for every packet, in the parser and the sorter. Reasoned |
 | The tap names connections that were in flight | Each node would get a handful, and short connections give none. Reasoned |
-| **The rule for darkness judges a sample of each side, and the nodes compare connections before and after** | The sample is about 200 packets a second at any rate. Each mirror already had its own count of both ways, which nothing read |
+| **The rule for darkness judges a sample of each side, and the nodes compare connections before and after** | The sample is about 130 packets a second at any rate. Each mirror already had its own count of both ways, which nothing read |
 
 A fixed share cannot judge a part, since one mirror in ten is less than the connections that always lack a direction. A side that loses only acknowledgements leaves no bytes missing, so a sender that goes on unanswered counts too.
 The connections from before are gone when a shard moves, so the shard's own gap carries the finding, and a new agent inherits the lost parts.

@@ -97,7 +97,7 @@ impl<C: Cutter> FeedBuilder<C> {
 
     #[inline(always)]
     pub fn handle_round<'f>(&mut self, round: Round<impl Iterator<Item = LiveFrame<'f>>>) {
-        let Round { loss, mut frames, interface, reached, vouched } = round;
+        let Round { loss, frames, interface, reached, vouched } = round;
         match loss {
             Some(Loss::During(gap)) => self.gaps.lose(gap),
             Some(Loss::Before(time)) => {
@@ -105,22 +105,10 @@ impl<C: Cutter> FeedBuilder<C> {
             }
             None => {}
         }
-        while frames.size_hint().1 != Some(0) {
-            let mut other = None;
-            if interface.is_some() {
-                other = frames.next();
-            } else {
-                let plain = frames.by_ref().map_while(|(frame, notes)| {
-                    if notes != FrameNotes::default() {
-                        other = Some((frame, notes));
-                        return None;
-                    }
-                    Some(frame)
-                });
-                self.take_plain_showing(plain, |_, _| ());
-            }
-            let Some((frame, notes)) = other else { break };
-            self.take_noted(&frame, notes, interface);
+        if interface.is_some() {
+            frames.for_each(|(frame, notes)| self.take_noted(&frame, notes, interface));
+        } else if frames.size_hint().1 != Some(0) {
+            self.take_showing(frames, |_, _| ());
         }
         reached.into_iter().for_each(|now| self.advance(now));
         vouched.into_iter().for_each(|time| self.gaps.vouch(Witness::Capture, time));
@@ -168,11 +156,11 @@ impl<C: Cutter> FeedBuilder<C> {
         self.sources.spans().fold(CaptureTime::ZERO, |last, (_, span)| last.max(span.end))
     }
 
-    /// As a round of plain frames, and it shows `each` every packet with its frame's time.
+    /// As a round of these frames, and it shows `each` the packet of every one without notes, with its frame's time.
     #[inline(always)]
-    pub fn take_plain_showing<'f>(
+    pub fn take_showing<'f>(
         &mut self,
-        frames: impl Iterator<Item = Frame<'f>>,
+        frames: impl Iterator<Item = LiveFrame<'f>>,
         each: impl FnMut(&Parsed, CaptureTime),
     ) {
         dispatch!(self.cutter.open_step().sorter.level, simd => self.push_with(simd, frames, each));
@@ -184,14 +172,13 @@ impl<C: Cutter> FeedBuilder<C> {
     fn push_with<'f, S: Simd>(
         &mut self,
         simd: S,
-        mut frames: impl Iterator<Item = Frame<'f>>,
+        mut frames: impl Iterator<Item = LiveFrame<'f>>,
         mut each: impl FnMut(&Parsed, CaptureTime),
     ) {
         let has_hosts = !capture_hosts().is_empty();
         loop {
             let (open, origin, places) = self.cutter.open_step().free_places();
-            let until_sample = self.sources.sides.until_sample();
-            let (is_sampled, room) = (until_sample <= places.len(), until_sample.min(places.len()));
+            let room = self.sources.sides.until_sample().min(places.len());
             let places = &mut places[..room];
             let is_plain = self.mirror_order.released().is_none();
             let routine = self.sources.routine().filter(|routine| is_plain && routine.last >= open.start);
@@ -199,11 +186,11 @@ impl<C: Cutter> FeedBuilder<C> {
             let end = until.min(open.end);
             let (first, mut free, mut last_packet) = (last_time, &mut *places, None::<&[u8; 12]>);
             let interruption = loop {
-                let is_last = free.len() == 1;
-                let Some(out) = free.first_mut() else { break None };
-                let Some(frame) = frames.next() else { break Some(None) };
+                let Some((out, later)) = free.split_first_mut() else { break None };
+                let Some((frame, notes)) = frames.next() else { break Some(None) };
                 let is_routine = frame.time.wrapping_since(last_time) <= pause
                     && frame.time < end
+                    && notes == FrameNotes::default()
                     && !(has_hosts && frame.is_marked_as_hosts());
                 let time = frame.time.wrapping_since(origin).as_narrow();
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
@@ -211,13 +198,13 @@ impl<C: Cutter> FeedBuilder<C> {
                     Some((Ok(()), false)) => true,
                     Some((outcome, is_tunnelled)) => {
                         std::hint::cold_path();
-                        // Only a walk finds the addresses within a tunnel.
+                        // Only a walk finds the addresses within a tunnel, and the last packet may be sampled.
                         let is_for_sides = match outcome {
-                            Ok(()) => is_sampled && is_last && self.sources.may_have_mirror_in_tunnels(),
+                            Ok(()) => later.is_empty() && self.sources.may_have_mirror_in_tunnels(),
                             Err(_) => self.sources.sides.has_silent_side(),
                         };
                         if is_for_sides {
-                            break Some(Some(frame));
+                            break Some(Some((frame, notes)));
                         }
                         let source = if is_tunnelled { TrafficSource::Tunnels } else { TrafficSource::Port };
                         self.sources.stations.note(last_packet.map_or(&[], |addresses| addresses));
@@ -225,7 +212,7 @@ impl<C: Cutter> FeedBuilder<C> {
                     }
                     None => {
                         std::hint::cold_path();
-                        break Some(Some(frame));
+                        break Some(Some((frame, notes)));
                     }
                 };
                 match parsed {
@@ -256,7 +243,10 @@ impl<C: Cutter> FeedBuilder<C> {
             }
             self.declare_darkness();
             match interruption {
-                Some(Some(Frame { time, link_type, wire_len, data })) => {
+                Some(Some((frame, notes))) if notes != FrameNotes::default() => {
+                    self.take_noted(&Frame { ..frame }, notes, None)
+                }
+                Some(Some((Frame { time, link_type, wire_len, data }, _))) => {
                     self.push_fields(time, link_type, wire_len, data, &mut each)
                 }
                 Some(None) => return,

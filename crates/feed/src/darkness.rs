@@ -11,10 +11,10 @@ use std::ops::Range;
 
 use crosstap_slice::steady::{FEW, PAUSE, STEADY};
 use crosstap_slice::{Activity, Grid, WINDOW};
-use crosstap_timing::{CaptureTime, Micros, SECOND};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 
-/// So many connections are a crowd if they had a packet in so much time before the last one.
-const CROWD: [(usize, Micros); 2] = [(FEW, PAUSE), (8, SECOND)];
+/// Connections are a crowd if `FEW` had a packet in the `PAUSE` before the last one, or so many in that second.
+const CROWD: usize = 8;
 /// One of them must be open, or else the traffic may simply be over. But short connections are often all closed. So it is
 /// enough that this many began in the last second, if the traffic has been steady for longer than a burst.
 const ARRIVALS: usize = 16;
@@ -338,7 +338,7 @@ impl Darkness {
         let has_lasted = |span| self.has_lasted(span, census.last_packet);
         has_lasted(STEADY)
             && census.is_crowd
-            && (census.has_open || (has_lasted(LASTING) && census.arrivals >= ARRIVALS))
+            && (census.has_open || (has_lasted(LASTING) && census.has_arrivals))
     }
 
     /// Whether real traffic has come since the cut, and is no longer in mid-flight. Stray packets do not go on.
@@ -353,20 +353,25 @@ struct Census {
     is_crowd: bool,
     is_dense: bool,
     has_open: bool,
-    arrivals: usize,
+    /// Only if none is open.
+    has_arrivals: bool,
 }
 
 impl Census {
     fn of(activity: &Activity) -> Census {
-        let last_packet = activity.connections().fold(CaptureTime::ZERO, |last, (time, _)| last.max(time));
-        let is_within = move |span, time| time > CaptureTime::ZERO && last_packet - time <= span;
-        let within = |span: Micros| activity.connections().filter(move |&(last, _)| is_within(span, last));
+        let last_packet = activity.resumption.newest;
+        let since = move |span| last_packet.saturating_sub(span).max(CaptureTime::ZERO + MICROSECOND);
+        let within = |span: Micros| activity.connections().filter(move |&(last, _)| last >= since(span));
+        // A busy source has enough among its first few places.
+        let in_pause = within(PAUSE).take(2 * FEW).count();
+        let has_open = within(PAUSE).any(|(_, is_closed)| !is_closed);
         Census {
             last_packet,
-            is_crowd: CROWD.into_iter().any(|(connections, span)| within(span).count() >= connections),
-            is_dense: within(PAUSE).count() >= 2 * FEW,
-            has_open: within(PAUSE).any(|(_, is_closed)| !is_closed),
-            arrivals: activity.starts().filter(|&time| is_within(SECOND, time)).count(),
+            is_crowd: in_pause >= FEW || within(SECOND).count() >= CROWD,
+            is_dense: in_pause >= 2 * FEW,
+            has_open,
+            has_arrivals: !has_open
+                && activity.starts().filter(|&time| time >= since(SECOND)).count() >= ARRIVALS,
         }
     }
 }

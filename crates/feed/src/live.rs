@@ -177,15 +177,15 @@ impl LiveFeed {
         let trusted = self.clock.trusted();
         loop {
             let (mut newest, mut other) = (self.newest, None);
-            let plain = frames.by_ref().map_while(|(frame, notes)| {
-                if notes != Default::default() || !trusted.contains(&frame.time) {
+            let timely = frames.by_ref().map_while(|(frame, notes)| {
+                if !trusted.contains(&frame.time) {
                     other = Some((frame, notes));
                     return None;
                 }
                 newest = newest.max(frame.time);
-                Some(frame)
+                Some((frame, notes))
             });
-            self.feed.handle_round(Round { interface, ..Round::plain(plain) });
+            self.feed.handle_round(Round { interface, ..Round::of(timely) });
             self.newest = newest;
             let Some((frame, notes)) = other else { return };
             if frame.time >= trusted.end {
@@ -193,7 +193,6 @@ impl LiveFeed {
                 self.strays.take_noted(&frame, notes, interface);
             } else {
                 self.handle_moved_frame(self.clock.watermark().saturating_since(frame.time));
-                self.newest = self.newest.max(frame.time);
                 self.feed.take_noted(&frame, notes, interface);
             }
         }

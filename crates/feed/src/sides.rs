@@ -4,7 +4,7 @@
 //! direction has stopped. A *side* is what one station sends to another. If it is [dark](crate::darkness) while the
 //! other side is busy, it has been lost or has taken another route.
 //!
-//! Darkness needs only some hundred packets a second, so the sides get a sample.
+//! Darkness needs only about a hundred packets a second, so the sides get a sample.
 
 use crosstap_packet::{Parsed, Stations};
 use crosstap_slice::steady::PAUSE;
@@ -16,7 +16,7 @@ use crate::darkness::{DARK, Darkness};
 /// Each takes 45 KiB. The busiest are the likeliest to be sampled first.
 const MAX_LINKS: usize = 32;
 /// So many packets are sampled between two reviews...
-const SAMPLES: u32 = 48;
+const SAMPLES: u32 = 32;
 /// ...and so many while a side is overdue, since a flood on another may have crowded it out of the sample.
 const SEARCHING_SAMPLES: u32 = 1024;
 /// A link is forgotten once so many reviews have found only other links' packets.

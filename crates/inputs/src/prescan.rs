@@ -4,7 +4,7 @@
 //! into a feed on the way. If a timestamp needs repair or frames are missing, the feed is dropped and the file is read again.
 
 use crosstap_capture::{CaptureFile, Repair};
-use crosstap_feed::FeedBuilder;
+use crosstap_feed::{FeedBuilder, Round};
 use crosstap_packet::{Frame, Parsed};
 use crosstap_slice::{Batcher, Cutter};
 use crosstap_timing::CaptureTime;
@@ -85,7 +85,7 @@ impl<C: Cutter> Prescan<C> {
     ) -> u64 {
         let Some(feed) = &mut self.feed else { return self.packets.parse(frames, each) };
         let before = feed.counters().read();
-        feed.take_plain_showing(frames, each);
+        feed.take_showing(Round::plain(frames).frames, each);
         feed.counters().read() - before
     }
 

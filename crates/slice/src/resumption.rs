@@ -17,6 +17,8 @@ const SKIP_WEIGHT: usize = 8;
 
 #[derive(Clone)]
 pub struct Resumption {
+    /// The latest time of any packet, or zero.
+    pub newest: CaptureTime,
     last_packet: CaptureTime,
     watched_until: CaptureTime,
     /// By their hashes, the last directions that had data before the pause, until they have more.
@@ -38,6 +40,7 @@ impl Default for Resumption {
     fn default() -> Resumption {
         let (last_packet, watched_until) = (CaptureTime::MAX, CaptureTime::ZERO);
         Resumption {
+            newest: CaptureTime::ZERO,
             last_packet,
             watched_until,
             before: [None; _],
@@ -55,7 +58,7 @@ impl Resumption {
         if span.start().saturating_since(self.last_packet) > PAUSE {
             self.handle_pause(*span.start());
         }
-        self.last_packet = *span.end();
+        (self.last_packet, self.newest) = (*span.end(), self.newest.max(*span.end()));
         self.is_watching()
     }
 
