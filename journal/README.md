@@ -143,6 +143,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Counting late records](counting-late-records.md) | A commit stores when its records' deadlines began, so any node can count them. |
 | [21 nodes on one machine](21-nodes-on-one-machine.md) | After a site cut, few taps of a site send at once. |
 | [Turns](turns.md) | A node lets only a few taps send at a time, which leaves room for copies. |
+| [A node's link](link-budget.md) | One budget ranks what goes onto it, and paces the bursts once streams stall. Shards move only into spare room. |
 | [Dark links](dark-links.md) | A tap whose way to one node is dark sends through another. |
 | [Commits in flight](commits-in-flight.md) | A node has up to four commits under way at once. |
 | [Capacity](capacity.md) | Place shards by how busy each node is. Any thread takes any shard. |

@@ -11,6 +11,7 @@ mod controller;
 mod copies;
 mod ingest;
 mod lateness;
+mod link;
 pub mod node;
 pub mod object;
 pub mod publish;

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use crosstap_cluster::node::STRIPES_AT_ONCE;
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::MarkAnswer;
 use crosstap_consensus::Consensus;
@@ -20,7 +21,7 @@ use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
 use crosstap_timing::{COPY_NOTICE, Micros};
-use futures::future::try_join_all;
+use futures::future::{FutureExt, join_all, try_join_all};
 use futures::stream::{Stream, StreamExt, try_unfold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -52,6 +53,8 @@ const STORES_IDLE_LIMIT: Duration = Duration::from_secs(120);
 const ARRIVING: &[u8] = b"arriving";
 /// Progress excuses no call that is older than this, or stores would pile up for a peer whose link only trickles.
 const MOST_EXCUSED: Duration = Duration::from_secs(90);
+/// A stripe that is unanswered for so long is not on the link.
+const LONGEST_PLACE: Duration = crosstap_timing::OLD_LINK.to_duration();
 
 #[derive(Serialize, Deserialize)]
 pub enum CopyRequest {
@@ -150,6 +153,7 @@ async fn keep(stripes: Vec<Bytes>, disk: &Disk, peer: &str) -> bool {
 pub struct Peers {
     client: Client,
     queues: HashMap<QueueKey, CallQueue>,
+    stripe_places: Arc<Semaphore>,
 }
 
 struct CallQueue {
@@ -162,7 +166,7 @@ struct QueueKey {
     name: String,
     address: String,
     /// `None` for all but stores.
-    stripe: Option<u8>,
+    lane: Option<usize>,
 }
 
 struct Call {
@@ -193,22 +197,57 @@ impl SilenceLimit {
 
 impl Peers {
     pub fn new(tls: Tls) -> Peers {
-        Peers { client: Client::new(tls, Service::Copies), queues: HashMap::new() }
+        Peers {
+            client: Client::new(tls, Service::Copies),
+            queues: HashMap::new(),
+            stripe_places: Arc::new(Semaphore::new(STRIPES_AT_ONCE)),
+        }
     }
 
-    pub fn store(&mut self, node: &NodeSpec, objects: &[Object]) -> impl Future<Output = bool> + use<> {
+    /// With `stripe_bytes`, all stores together keep only [`STRIPES_AT_ONCE`] stripes of that size on their way.
+    pub fn store(
+        &mut self,
+        node: &NodeSpec,
+        objects: &[Object],
+        stripe_bytes: Option<u64>,
+    ) -> impl Future<Output = bool> + use<> {
         let len = objects.iter().map(|object| object.bytes.len() as u64).sum();
-        let call = |(stripe, body)| {
-            self.call(node, CopyRequest::Store(stripe), Some(body), time_limit(Duration::from_secs(10), len))
+        let lanes =
+            Vec::from_iter((0..stripes::lanes(len as usize)).map(|lane| self.queue(node, Some(lane))));
+        let (lane_count, limit) = (lanes.len(), time_limit(Duration::from_secs(10), len));
+        let send = move |lane: usize, (stripe, body)| {
+            call(&lanes[lane], CopyRequest::Store(stripe), Some(body), limit)
         };
-        let replies = try_join_all(stripes::cut(rand::random(), pack::encode(objects)).into_iter().map(call));
-        async { replies.await.is_ok_and(|frames| frames.iter().any(|frame| !frame.is_empty())) }
+        let mut stripes = stripes::cut(rand::random(), pack::encode(objects), stripe_bytes);
+        if stripe_bytes.is_none() {
+            let replies =
+                try_join_all((0..lane_count).cycle().zip(stripes).map(|(lane, stripe)| send(lane, stripe)));
+            return async { replies.await.is_ok_and(|frames| frames.iter().any(|frame| !frame.is_empty())) }
+                .left_future();
+        }
+        let (places, last) = (self.stripe_places.clone(), stripes.pop().expect("the empty one"));
+        let (stripes, excused_until) = (Mutex::new(stripes.into_iter()), Instant::now() + MOST_EXCUSED);
+        async move {
+            let next = || stripes.lock().unwrap().next();
+            let lane = async |lane| {
+                while let Some(stripe) = next() {
+                    in_a_place(&places, || send(lane, stripe))
+                        .await
+                        .ok()
+                        .filter(|_| Instant::now() < excused_until)?;
+                }
+                Some(())
+            };
+            let are_sent = join_all((0..lane_count).map(lane)).await.iter().all(Option::is_some);
+            are_sent && send(0, last).await.is_ok_and(|frame| !frame.is_empty())
+        }
+        .right_future()
     }
 
     /// Fails every store that is on its way. A node that comes back from a cut has several void commits to send, just
     /// when the others need their links for catching up.
     pub fn abandon_stores(&mut self) {
-        self.queues.extract_if(|key, _| key.stripe.is_some()).for_each(|(_, queue)| queue.session.abort());
+        self.queues.extract_if(|key, _| key.lane.is_some()).for_each(|(_, queue)| queue.session.abort());
     }
 
     pub fn fetch(
@@ -217,7 +256,12 @@ impl Peers {
         key: ObjectKey,
         len: u64,
     ) -> impl Future<Output = Option<Object>> + use<> {
-        let reply = self.call(node, CopyRequest::Fetch(key), None, time_limit(Duration::from_secs(2), len));
+        let reply = call(
+            &self.queue(node, None),
+            CopyRequest::Fetch(key),
+            None,
+            time_limit(Duration::from_secs(2), len),
+        );
         async { pack::decode(reply.await.ok()?).ok()?.pop() }
     }
 
@@ -228,42 +272,47 @@ impl Peers {
         mark: u64,
         limit: Duration,
     ) -> impl Future<Output = Option<MarkAnswer>> + use<> {
-        let reply = self.call(node, CopyRequest::CheckMark(mark), None, limit);
+        let reply = call(&self.queue(node, None), CopyRequest::CheckMark(mark), None, limit);
         async { messages::decode(&reply.await.ok()?).ok() }
     }
 
-    fn call(
-        &mut self,
-        node: &NodeSpec,
-        request: CopyRequest,
-        body: Option<Vec<Bytes>>,
-        limit: Duration,
-    ) -> oneshot::Receiver<Bytes> {
-        let queue = self
-            .queues
-            .entry(QueueKey {
-                name: node.name.clone(),
-                address: node.address.clone(),
-                stripe: if let CopyRequest::Store(stripe) = request { Some(stripe.index) } else { None },
-            })
-            .or_insert_with(|| {
-                let (queue, calls) = mpsc::unbounded_channel();
-                let idle_limit =
-                    if matches!(request, CopyRequest::Store(_)) { STORES_IDLE_LIMIT } else { IDLE_LIMIT };
-                let session = CallSession { node: node.clone(), calls, first: None, idle_limit };
-                CallQueue {
-                    calls: queue,
-                    session: tokio::spawn(self.client.clone().run(session)).abort_handle(),
-                }
-            });
-        let (reply, answer) = oneshot::channel();
-        let _ = queue.calls.send(Call {
-            frames: [vec![messages::encode(&request)]].into_iter().chain(body).collect(),
-            patience: SilenceLimit { limit, excused_until: Instant::now() + MOST_EXCUSED },
-            reply,
+    /// Stores have a lane.
+    fn queue(&mut self, node: &NodeSpec, lane: Option<usize>) -> mpsc::UnboundedSender<Call> {
+        let key = QueueKey { name: node.name.clone(), address: node.address.clone(), lane };
+        let queue = self.queues.entry(key).or_insert_with(|| {
+            let (queue, calls) = mpsc::unbounded_channel();
+            let idle_limit = if lane.is_some() { STORES_IDLE_LIMIT } else { IDLE_LIMIT };
+            let session = CallSession { node: node.clone(), calls, first: None, idle_limit };
+            CallQueue { calls: queue, session: tokio::spawn(self.client.clone().run(session)).abort_handle() }
         });
-        answer
+        queue.calls.clone()
     }
+}
+
+fn call(
+    queue: &mpsc::UnboundedSender<Call>,
+    request: CopyRequest,
+    body: Option<Vec<Bytes>>,
+    limit: Duration,
+) -> oneshot::Receiver<Bytes> {
+    let (reply, answer) = oneshot::channel();
+    let _ = queue.send(Call {
+        frames: [vec![messages::encode(&request)]].into_iter().chain(body).collect(),
+        patience: SilenceLimit { limit, excused_until: Instant::now() + MOST_EXCUSED },
+        reply,
+    });
+    answer
+}
+
+/// Starts a call once a place is free, and keeps that until the answer comes. A silent peer keeps none for long.
+async fn in_a_place<F: Future + Unpin>(places: &Semaphore, start: impl FnOnce() -> F) -> F::Output {
+    let place = places.acquire().await;
+    let mut answer = start();
+    if let Ok(answer) = timeout(LONGEST_PLACE, &mut answer).await {
+        return answer;
+    }
+    drop(place);
+    answer.await
 }
 
 /// Some seconds, and time to move `len` bytes at 10 MB/s.
@@ -401,7 +450,7 @@ mod tests {
         };
         let mut peers = Peers::new(tls.clone());
         // It is larger than the kernel's buffers, and has a time limit of over 20 s.
-        let stored = peers.store(&peer, &[Object::new(id, vec![0; 128 << 20].into())]);
+        let stored = peers.store(&peer, &[Object::new(id, vec![0; 128 << 20].into())], None);
         tokio::spawn(async move {
             let mut unread = Vec::new();
             loop {
@@ -415,10 +464,35 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_paced_store_sends_a_stripe_only_when_the_last_is_answered_and_arrives_whole() {
+        let (peer, listener, tls) = peer().await;
+        let commit = CommitId { node: NodeId(0), epoch: 1, sequence: 1 };
+        let bytes = Bytes::from_iter((0..100_000).map(|at| (at % 251) as u8));
+        let objects = [Object::new(ObjectId { commit, content: Content::File(0) }, bytes)];
+        let mut peers = Peers::new(tls.clone());
+        let stored = tokio::spawn(peers.store(&peer, &objects, Some(10_000)));
+        let (_, _, link) = tls.accept(listener.accept().await.unwrap().0).await.unwrap();
+        let ((mut reader, mut writer), mut joiner) = (link.split(), Joiner::default());
+        let pack = loop {
+            let request = messages::decode(&reader.recv(MAX_REQUEST_BYTES).await.unwrap().unwrap());
+            let Ok(CopyRequest::Store(stripe)) = request else { panic!("it only stores") };
+            let body = reader.recv(10_000).await.unwrap().unwrap();
+            assert!(timeout(Duration::from_millis(10), reader.recv(MAX_PACK_BYTES)).await.is_err());
+            match joiner.add("n", stripe, body, crosstap_timing::SteadyTime::ZERO) {
+                Some(stripes) => break stripes.concat(),
+                None => writer.send(&[]).await.unwrap(),
+            }
+        };
+        assert!(pack == pack::encode(&objects).concat());
+        writer.send(&pack::encode(&[])).await.unwrap();
+        assert!(stored.await.unwrap());
+    }
+
+    #[tokio::test]
     async fn an_abandoned_store_fails_and_its_link_is_closed() {
         let (peer, listener, tls) = peer().await;
         let mut peers = Peers::new(tls.clone());
-        let stored = peers.store(&peer, &[]);
+        let stored = peers.store(&peer, &[], None);
         let (_, _, link) = tls.accept(listener.accept().await.unwrap().0).await.unwrap();
         let (mut reader, mut writer) = link.split();
         reader.recv(MAX_PACK_BYTES).await.unwrap().unwrap();

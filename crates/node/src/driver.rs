@@ -214,7 +214,9 @@ impl Driver {
             let written = self.services.disk.write(Pack::of(&objects));
             written.map(move |written| written.inspect_err(warn).is_ok()).boxed()
         } else {
-            self.peers.store(&self.node.cluster().member(node).spec, &objects).boxed()
+            self.peers
+                .store(&self.node.cluster().member(node).spec, &objects, self.node.stripe_bytes())
+                .boxed()
         };
         self.answer(synced.map(move |synced| {
             tracing::debug!(%node, bytes, synced, ms = began.elapsed().as_millis(), "stored");

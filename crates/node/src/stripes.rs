@@ -1,7 +1,7 @@
 //! Cuts a large pack file into stripes that travel on several links at once, and joins them again.
 //!
 //! One TCP stream carries only a few megabytes a round trip. On a full link it also gets no more than each tap's
-//! stream does, although a third of the bytes are copies.
+//! stream does, although a third of the bytes are copies. Over a tight link the stripes are small, and each waits for its turn.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +10,8 @@ use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
 use crosstap_timing::{Micros, SteadyTime};
 use serde::{Deserialize, Serialize};
 
-const MOST_STRIPES: usize = 4;
-const LEAST_STRIPE_BYTES: usize = 512 << 10;
+const MOST_LANES: usize = 4;
+const LEAST_LANE_BYTES: usize = 512 << 10;
 
 /// Each commit in flight has two pack files for a peer, and those of the commit before may still be on their way.
 const UNFINISHED_PER_PEER: usize = 2 * (MAX_COMMITS_IN_FLIGHT + 1);
@@ -22,16 +22,25 @@ const PATIENCE: Micros = Micros::from_secs(120);
 pub struct Stripe {
     /// Drawn at random for each sending of a pack file.
     sending: u64,
-    pub index: u8,
+    index: u8,
     count: u8,
 }
 
-pub fn cut(sending: u64, parts: Vec<Bytes>) -> Vec<(Stripe, Vec<Bytes>)> {
+/// On how many links a pack file of `len` bytes travels.
+pub fn lanes(len: usize) -> usize {
+    (len / LEAST_LANE_BYTES).clamp(1, MOST_LANES)
+}
+
+/// Gives a stripe for each lane, or else stripes of about `stripe_bytes` and an empty one. That can go last, and wait for the disk
+/// without taking up room on the link.
+pub fn cut(sending: u64, parts: Vec<Bytes>, stripe_bytes: Option<u64>) -> Vec<(Stripe, Vec<Bytes>)> {
     let len: usize = parts.iter().map(Bytes::len).sum();
-    let count = (len / LEAST_STRIPE_BYTES).clamp(1, MOST_STRIPES) as u8;
+    let filled =
+        stripe_bytes.map_or(lanes(len), |bytes| len.div_ceil(bytes as usize).min(u8::MAX as usize - 1));
+    let count = filled as u8 + u8::from(stripe_bytes.is_some());
     let mut stripes: Vec<_> =
         (0..count).map(|index| (Stripe { sending, index, count }, Vec::new())).collect();
-    let (stripe_len, mut offset) = (len.div_ceil(count.into()), 0);
+    let (stripe_len, mut offset) = (len.div_ceil(filled), 0);
     for mut part in parts {
         while !part.is_empty() {
             let piece = part.split_to(part.len().min(stripe_len - offset % stripe_len));
@@ -85,7 +94,7 @@ mod tests {
         for (lens, count) in [(&[20, 0, 7][..], 1), (&[20, 5 << 18], 2), (&[20, 3 << 20, 0, 9 << 20, 1], 4)] {
             let parts: Vec<Bytes> =
                 lens.iter().map(|&len| (0..len).map(|at| (at % 251) as u8).collect()).collect();
-            let (stripes, mut joiner) = (cut(7, parts.clone()), Joiner::default());
+            let (stripes, mut joiner) = (cut(7, parts.clone(), None), Joiner::default());
             assert_eq!(stripes.len(), count);
             let mut joined = None;
             for (stripe, pieces) in stripes.into_iter().rev() {

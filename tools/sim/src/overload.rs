@@ -476,7 +476,6 @@ fn no_record_of_two_taps_is_partial_just_after_a_nodes_link_has_filled() {
 
 /// Its copies crawl over its peers' full links while theirs get through, so its own link or disk seems to be at fault.
 #[test]
-#[should_panic(expected = "a sound node was fenced")]
 fn no_node_loses_its_shards_because_all_links_are_full() {
     let setup = setup(STEADY_S + 300, 130, two_taps);
     // Which loads show it depends on a few bytes in each commit.

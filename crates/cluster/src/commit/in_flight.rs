@@ -20,7 +20,7 @@ const SLOWEST_BYTES_PER_US: u64 = 20;
 
 pub(super) struct InFlight {
     pub id: CommitId,
-    started_at: SteadyTime,
+    pub started_at: SteadyTime,
     /// The size of its objects, once they are known.
     bytes: u64,
     /// The size of the earlier commits that were still being stored by then.
@@ -104,7 +104,7 @@ impl InFlight {
         cx.emit(Output::ToWorker(Job::Seal { commit: self.id, name, chunks: cut.chunks }));
     }
 
-    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>, ahead_bytes: u64) {
+    pub fn handle_sealed(&mut self, cx: &mut Context, files: Vec<(String, Object)>, ahead_bytes: u64) {
         let mut objects: Vec<_> = self.shards.iter().map(|(cut, _)| cut.delta.clone()).collect();
         for (path, object) in files {
             self.files.push((path, object.id));
@@ -112,6 +112,7 @@ impl InFlight {
         }
         self.shards.iter_mut().for_each(|(cut, _)| cut.delta.bytes = Default::default());
         self.bytes = objects.iter().map(|object| object.bytes.len() as u64).sum();
+        cx.link.set_commit_bytes(self.bytes);
         self.ahead_bytes = ahead_bytes;
         self.phase = Phase::Storing(Replication::new(cx, objects));
     }

@@ -83,7 +83,7 @@ impl Commits {
         commit.handle_cut(cx, cut, earlier.map(|(_, earlier)| earlier), assigned_version_of);
     }
 
-    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>) {
+    pub fn handle_sealed(&mut self, cx: &mut Context, files: Vec<(String, Object)>) {
         let ahead_bytes = self.storing_bytes();
         let commit = self.in_flight.back_mut().expect("seals are asked for");
         let minutes = files.iter().filter_map(|(path, _)| Some(RecordPath::parse(path)?.minutes.end - 1));
@@ -149,6 +149,11 @@ impl Commits {
             .iter()
             .find(|commit| commit.stored().is_none())
             .map_or(Micros::ZERO, |commit| commit.age(now))
+    }
+
+    /// For how long the newest has been under way, unless it is stored.
+    pub fn storing(&self, now: SteadyTime) -> Option<Micros> {
+        self.in_flight.back().filter(|commit| commit.stored().is_none()).map(|commit| now - commit.started_at)
     }
 
     pub fn laggards(&self, now: SteadyTime) -> Vec<NodeId> {

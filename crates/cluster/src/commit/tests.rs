@@ -47,7 +47,7 @@ impl Case {
         let counters = WorkCounters::new(SECOND, &self.cx.cluster.settings.schedule);
         self.commits.handle_cut(&mut self.cx, Cut { shards, chunks: Vec::new(), counters }, |_| 0);
         assert!(!self.commits.has_room(), "the next cut must wait for the seal");
-        self.commits.handle_sealed(&self.cx, Vec::new());
+        self.commits.handle_sealed(&mut self.cx, Vec::new());
         assert_eq!(self.poll(), []);
         is_whole
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_protocol::ids::NodeId;
-use crosstap_protocol::messages::{Report, Usage};
+use crosstap_protocol::messages::{LinkRoom, Report, Usage};
 use crosstap_timing::{RAISE_CAPACITY, SteadyTime, USAGE_WINDOW};
 
 use crate::state::{ClusterState, FULL_CAPACITY};
@@ -20,6 +20,9 @@ const LEAST_CHANGE_ONE_IN: u8 = 10;
 const MOST_EXCESS_ONE_IN: u64 = 5;
 /// Workers that are no busier than this catch up in time after any wait.
 const HARMLESS_PERCENT: u64 = 35;
+/// Where most links are tight, a node's taps also wait for their sites' links and for its window, by chance. So only one that
+/// hardly keeps up has a narrower link than the others.
+const PACED_PERCENT: u64 = 100;
 
 #[derive(Default)]
 pub struct Capacities {
@@ -74,6 +77,12 @@ impl Capacities {
     }
 }
 
+/// That of the owners' links.
+pub fn typical_room(reports: &[(NodeId, &Report)]) -> LinkRoom {
+    let owners = reports.iter().filter(|(_, report)| report.shards > 0);
+    crate::median(owners.map(|(_, report)| report.link)).unwrap_or_default()
+}
+
 /// How busy a node's workers or link are, whichever is busier.
 pub fn busy_percent(report: &Report) -> Option<u64> {
     report.usage.map(|usage| usage.workers_percent.max(usage.link_percent))
@@ -123,7 +132,8 @@ fn measure(cluster: &ClusterState, reports: &[(NodeId, &Report)]) -> Vec<(NodeId
         all.sort_unstable();
         // The lower median, so that one of two nodes can be slow.
         let Some(&typical) = all.get(all.len().saturating_sub(1) / 2) else { break };
-        let allowed = resource.allowed_percent(typical);
+        let is_paced = matches!(resource, Resource::Link) && typical_room(reports) != LinkRoom::Ample;
+        let allowed = resource.allowed_percent(typical).max(if is_paced { PACED_PERCENT } else { 0 });
         for ((_, capacity), (_, report)) in measured.iter_mut().zip(reports) {
             if let Some(busy) = at_full_share(report).filter(|&busy| busy > allowed) {
                 *capacity =
@@ -188,6 +198,24 @@ mod tests {
         let mut pair = Pair::new();
         assert_eq!(pair.play(0..19, [200, 150]), [100, 100]);
         assert_eq!(pair.play(19..22, [200, 150]), [75, 100]);
+    }
+
+    #[test]
+    fn where_most_links_are_tight_only_one_that_hardly_keeps_up_is_rated_down() {
+        let capacities = |link, percents: [u64; 2]| {
+            let usage = |link_percent| Some(Usage { workers_percent: 0, link_percent });
+            let reports = percents.map(|percent| Report {
+                shards: 1,
+                usage: usage(percent),
+                link,
+                ..Report::default()
+            });
+            let measured = measure(&Pair::new().0, &Vec::from_iter(NodeId::all().zip(&reports)));
+            [measured[0].1, measured[1].1]
+        };
+        assert_eq!(capacities(LinkRoom::Ample, [80, 40]), [75, 100]);
+        assert_eq!(capacities(LinkRoom::Tight, [80, 40]), [100, 100]);
+        assert_eq!(capacities(LinkRoom::Tight, [125, 40]), [80, 100]);
     }
 
     #[test]

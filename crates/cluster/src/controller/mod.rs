@@ -28,7 +28,7 @@ use leadership::{HEARD, HEARSAY, Leadership};
 use moves::Moves;
 use node_monitor::{NodeMonitor, Symptoms};
 pub(crate) use overload::Feeds;
-use overload::Overload;
+use overload::{Overload, PUNCTUAL};
 use placement::Health;
 use progress::{Stragglers, Trails};
 use tap_monitor::{TapFindings, TapMonitor};
@@ -37,14 +37,16 @@ use crate::settings::Tuning;
 use crate::state::{ClusterState, Command, Member};
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ShardId};
-use crosstap_protocol::messages::Report;
+use crosstap_protocol::messages::{LinkRoom, Report};
 use crosstap_timing::{
-    COOL_DOWN, CUT_OFF, HEARTBEAT, Micros, RETRY, SECOND, STALL, STARTUP_WAIT, SteadyTime,
+    COOL_DOWN, CUT_OFF, CaptureTime, HEARTBEAT, Micros, RETRY, SECOND, STALL, STARTUP_WAIT, SteadyTime,
 };
 
 /// A commit has stalled only if it has also taken this many times as long as most nodes' do. When all links are
 /// full, fencing one node adds to the others' load.
 const STALL_FACTOR: u64 = 4;
+/// While most nodes are behind, one may stall for as much longer, up to this. It has then lost no more than they have.
+const MOST_EXCUSED: Micros = Micros::from_secs(15);
 
 pub struct Controller {
     me: NodeId,
@@ -70,6 +72,8 @@ pub struct Controller {
     capacities: Capacities,
     overload: Overload,
     tap_monitor: TapMonitor,
+    /// How far all live taps have captured, if that is known.
+    captured: Option<CaptureTime>,
 }
 
 impl Controller {
@@ -83,6 +87,7 @@ impl Controller {
             capacities: Capacities::default(),
             overload: Overload::default(),
             tap_monitor: TapMonitor::default(),
+            captured: None,
             awake_since: SteadyTime::ZERO,
             leading_since: None,
             nodes: BTreeMap::new(),
@@ -183,6 +188,11 @@ impl Controller {
         let TapFindings { give_ups, mut cut_off, has_room, excuses } = findings;
         cut_off.extend(newcomers::cut_off(cluster, &reports, timeout));
         let ratings = self.capacities.review(cluster, &reports, now);
+        let room = match capacity::typical_room(&reports) {
+            LinkRoom::Tight if self.backlog() > Micros::ZERO => LinkRoom::Full,
+            room => room,
+        };
+        self.moves.set_room(room, now);
         let mut commands = Vec::new();
         if let Some(stop) = stop.filter(|_| now >= self.next_stop) {
             self.next_stop = now + RETRY;
@@ -219,6 +229,7 @@ impl Controller {
         feeds: Option<Feeds>,
         now: SteadyTime,
     ) -> Option<Command> {
+        self.captured = feeds.map(|feeds| feeds.captured);
         let report_of = |(node, _)| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout);
         let reports: Vec<_> = cluster.nodes().filter_map(report_of).collect();
         self.overload.review(cluster, feeds, &reports, now).filter(|_| self.leading_since.is_some())
@@ -233,6 +244,12 @@ impl Controller {
         let up = cluster.nodes().filter(|(_, member)| member.up);
         let silences = up.map(|(node, _)| (node, self.nodes[&node].silent_since(self.awake_since)));
         silences.filter(|&(_, since)| now >= since + self.failure_timeout).collect()
+    }
+
+    /// By how much most nodes' commits are more than a little behind the live taps.
+    fn backlog(&self) -> Micros {
+        let behind = self.captured.map_or(Micros::ZERO, |captured| self.progress.typical_backlog(captured));
+        behind.saturating_sub(PUNCTUAL)
     }
 
     /// The nodes' commit intervals differ while a change is rolled out.
@@ -316,13 +333,14 @@ impl Controller {
         let owners = cluster.nodes().filter(|&(node, _)| counts[node.index()] > 0);
         let heard = owners.filter(|&(node, _)| self.fresh_report(node, now).is_some());
         let heard: Vec<_> = heard.map(|(node, _)| &self.nodes[&node]).collect();
+        let least = STALL + self.backlog().min(MOST_EXCUSED);
         let limit = |longest: fn(&NodeMonitor, SteadyTime) -> Micros| {
             let mut usual: Vec<_> = heard.iter().map(|monitor| longest(monitor, now)).collect();
             usual.sort_unstable();
             // The lower median, so that one of two nodes can stall.
             let usual = usual.get(usual.len().saturating_sub(1) / 2).copied().unwrap_or(Micros::ZERO);
             // Whatever has caused an election may have held commits up too.
-            if leading_for > 2 * SECOND { STALL.max(STALL_FACTOR * usual) } else { Micros::MAX }
+            if leading_for > 2 * SECOND { least.max(STALL_FACTOR * usual) } else { Micros::MAX }
         };
         // Copies need no leader. So a slow leader, which slows all commits, excuses no slow copy, not even its own.
         let (stall, store_stall) = (limit(NodeMonitor::longest_commit), limit(NodeMonitor::longest_store));

@@ -5,11 +5,13 @@
 //! afresh, and mostly comes to the same moves, since it prefers the shards that a target already holds.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::shares::Shares;
 use crate::copies::QUICK_FETCH_BYTES;
 use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::messages::LinkRoom;
 use crosstap_timing::{MICROSECOND, Micros, SECOND, SteadyTime};
 
 /// At most one shard in this many is being handed over, and so stands still.
@@ -26,8 +28,20 @@ const FETCH_BYTES_PER_US: u64 = 10;
 /// lacks the newest delta.
 const PATIENCE: Micros = Micros::from_secs(20);
 
+/// Shards wait so long for full links to have room. Overload that lasts may need just those moves.
+const FULL_PATIENCE: Micros = Micros::from_secs(60);
+/// Over tight links, a node's share moves in so many rounds. A target gets the slices since the last commit at once.
+const ROUNDS: usize = 4;
+const ROUND: Micros = Micros::from_secs(4);
+
 #[derive(Default)]
 pub struct Moves {
+    /// Of most owners' links.
+    room: LinkRoom,
+    /// From when they were first full, until a round after they last were.
+    full: Range<SteadyTime>,
+    /// When the present round began, and how many shards it has moved.
+    round: (SteadyTime, usize),
     planned: BTreeMap<ShardId, Move>,
     targets: BTreeMap<NodeId, TargetPace>,
 }
@@ -46,6 +60,13 @@ struct TargetPace {
 }
 
 impl Moves {
+    pub fn set_room(&mut self, room: LinkRoom, now: SteadyTime) {
+        self.room = room;
+        if room == LinkRoom::Full {
+            self.full = if self.full.contains(&now) { self.full.start } else { now }..now + ROUND;
+        }
+    }
+
     pub fn target_of(&self, shard: ShardId) -> Option<NodeId> {
         self.planned.get(&shard).map(|planned| planned.to)
     }
@@ -94,6 +115,19 @@ impl Moves {
         self.targets.retain(|&node, _| self.planned.values().any(|planned| planned.to == node));
         let moving = plan.iter().filter(|p| p.moving_to.is_some()).count();
         let mut room = plan.len().div_ceil(MOVING_ONE_IN).saturating_sub(moving);
+        if now >= self.round.0 + ROUND {
+            self.round = (now, 0);
+        }
+        let round_shards = plan.len().div_ceil(ROUNDS * cluster.counted_nodes().count().max(1));
+        let quick_bytes = match self.room {
+            _ if now < self.full.end.min(self.full.start + FULL_PATIENCE) => return,
+            LinkRoom::Ample => QUICK_FETCH_BYTES,
+            // Within an idle timeout the target has all deltas by being the standby, which costs no byte.
+            _ => {
+                room = room.min(round_shards.saturating_sub(self.round.1));
+                0
+            }
+        };
         let waiting = self.planned.iter().filter(|(shard, _)| plan[shard.index()].moving_to.is_none());
         let mut waiting: Vec<_> = waiting
             .map(|(&shard, &Move { to, .. })| (cluster.shard(shard).lacking_bytes(to), shard, to))
@@ -104,14 +138,14 @@ impl Moves {
                 self.targets.entry(to).or_insert(TargetPace { since: now, fetched_bytes: 0, next_load: now });
             let may_fetch = pace.fetched_bytes + lacking_bytes
                 <= (now - pace.since + SECOND).as_micros() * FETCH_BYTES_PER_US;
-            let is_ready =
-                lacking_bytes <= QUICK_FETCH_BYTES || now >= self.planned[&shard].planned_at + PATIENCE;
+            let is_ready = lacking_bytes <= quick_bytes || now >= self.planned[&shard].planned_at + PATIENCE;
             if room > 0
                 && is_ready
                 && may_fetch
                 && pace.next_load < now + LOAD_BYTES / LOAD_BYTES_PER_US * MICROSECOND
             {
                 pace.fetched_bytes += lacking_bytes;
+                self.round.1 += 1;
                 pace.next_load = pace.next_load.max(now)
                     + cluster.shard(shard).state_bytes() / LOAD_BYTES_PER_US * MICROSECOND;
                 (plan[shard.index()].moving_to, room) = (Some(to), room - 1);

@@ -150,6 +150,7 @@ mod tests {
     use super::*;
     use crate::state::{Delta, ObjectRef};
     use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
+    use crosstap_protocol::messages::LinkRoom;
     use crosstap_timing::CaptureTime;
 
     /// 24 shards on one node for each letter, which is its site. They were placed while the nodes had `health`.
@@ -305,6 +306,41 @@ mod tests {
             changes.iter().any(|change| change.moving_to.is_some())
         });
         assert_eq!(first_hand_over, Some(20));
+    }
+
+    /// Node 3 joins. `room` gives that of the links in each second. Returns the second of each hand-over.
+    fn join_over_links(delta_bytes: u64, room: impl Fn(u64) -> LinkRoom) -> Vec<u64> {
+        let (mut cluster, mut moves) = (placed("abcd", &[Healthy, Healthy, Healthy, Gone]), Moves::default());
+        let commit = |cluster: &mut ClusterState| {
+            commit_deltas(cluster);
+            let deltas = cluster.shards.iter_mut().flat_map(|shard| &mut Arc::make_mut(shard).chain);
+            deltas.for_each(|delta| delta.object.len = delta_bytes);
+        };
+        (0..3).for_each(|_| commit(&mut cluster));
+        let mut hand_overs = Vec::new();
+        for second in 0..100 {
+            let now = SteadyTime::from_secs(second);
+            moves.set_room(room(second), now);
+            let changes = plan(&cluster, &[Stable; 4], &mut moves, now);
+            hand_overs.extend(changes.iter().filter(|change| change.moving_to.is_some()).map(|_| second));
+            apply(&mut cluster, &changes);
+            commit(&mut cluster);
+        }
+        hand_overs
+    }
+
+    #[test]
+    fn shards_move_only_into_spare_room_and_over_tight_links_in_rounds_that_fetch_nothing() {
+        let after_a_backlog = |room| move |second| if second < 12 { LinkRoom::Full } else { room };
+        assert_eq!(join_over_links(1000, |_| LinkRoom::Ample), [0, 0, 0, 1, 1, 1]);
+        assert_eq!(join_over_links(1000, after_a_backlog(LinkRoom::Ample)), [15, 15, 15, 16, 16, 16]);
+        assert_eq!(join_over_links(1000, |_| LinkRoom::Tight), [3, 3, 4, 4, 8, 8]);
+        assert_eq!(join_over_links(1000, after_a_backlog(LinkRoom::Tight)), [15, 15, 16, 16, 20, 20]);
+    }
+
+    #[test]
+    fn a_node_that_joins_an_overloaded_cluster_gets_its_shards_all_the_same() {
+        assert_eq!(join_over_links(1000, |_| LinkRoom::Full), [60, 60, 64, 64, 68, 68]);
     }
 
     #[test]

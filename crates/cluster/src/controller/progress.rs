@@ -60,6 +60,11 @@ impl Trail {
 }
 
 impl Trails {
+    /// How far most nodes are behind. There is no backlog before the first commit.
+    pub fn typical_backlog(&self, captured: CaptureTime) -> Micros {
+        if self.typical == CaptureTime::ZERO { Micros::ZERO } else { captured.saturating_since(self.typical) }
+    }
+
     /// The nodes whose slowest shard has lost `limit`, plus an allowance for their shards' size.
     /// `is_excuse` says whether a tap's silence is not the fault of a node that misses it.
     pub fn review<'a>(

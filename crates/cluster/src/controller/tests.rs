@@ -36,6 +36,16 @@ fn play_for(
     voters: usize,
     beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Report) -> bool,
 ) -> Outcome {
+    play_with_feeds(seconds, voters, |_| None, beat)
+}
+
+/// `captured` says how far the live taps have come.
+fn play_with_feeds(
+    seconds: u64,
+    voters: usize,
+    captured: impl Fn(Micros) -> Option<CaptureTime>,
+    beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Report) -> bool,
+) -> Outcome {
     let mut cluster = cluster("abcde");
     cluster.taps = ClusterState::sample(&[CaptureTime::ZERO]).taps;
     let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
@@ -50,6 +60,7 @@ fn play_for(
                 controller.handle_report(node, report, now);
             }
         }
+        controller.captured = captured(elapsed);
         for command in controller.tick(&cluster, true, now) {
             let Command::Place { fence, .. } = command else { panic!("no tap is given up on") };
             fence.iter().for_each(|node| _ = outcome.fenced.entry(node.0).or_insert(elapsed / SECOND));
@@ -80,6 +91,22 @@ fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
     assert_eq!(fenced([1, 1, 1, 1, 7]), [4].into());
     assert_eq!(fenced([4, 4, 5, 6, 7]), [].into());
     assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
+}
+
+#[test]
+fn while_most_nodes_are_behind_one_may_stall_for_as_much_longer() {
+    // Node 4's commit stalls from 10 s on. The others go on, so far behind the taps.
+    let fenced = |behind_s: u64| {
+        let captured = |now| Some(CaptureTime::from_secs(1 + behind_s) + now);
+        let outcome = play_with_feeds(40, 5, captured, |now, node, cluster, report| {
+            let moved = if node.0 == 4 { now.min(10 * SECOND) } else { now };
+            report.commit_age = now - moved;
+            commit(cluster, node, CaptureTime::from_secs(1) + moved);
+            true
+        });
+        Vec::from_iter(outcome.fenced)
+    };
+    assert_eq!([2, 10, 100].map(fenced), [[(4, 15)], [(4, 21)], [(4, 30)]]);
 }
 
 #[test]

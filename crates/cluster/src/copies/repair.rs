@@ -255,7 +255,7 @@ impl Copies {
                 fetcher.want(cx, object.id);
             }
         }
-        budget_bytes = budget_bytes.min(standby::ADVANCE_BYTES);
+        budget_bytes = budget_bytes.min(cx.link.advance_bytes(cx.now));
         for object in standby::lacking_deltas(&cluster, cx.me) {
             if on_disk.contains(&object.key()) {
                 copied.push(object.id);

@@ -10,7 +10,7 @@ use crate::object::Object;
 use crate::state::ObjectRef;
 use crosstap_protocol::ids::{Content, NodeId, ObjectId};
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{HEARTBEAT, MICROSECOND, Micros, STORE_WAIT, SteadyTime};
+use crosstap_timing::{HEARTBEAT, MICROSECOND, Micros, SteadyTime};
 
 /// What each byte of a store adds to the time that a disk may take before another is tried too.
 const STORE_BYTES_PER_US: u64 = 20;
@@ -129,8 +129,8 @@ impl Replication {
         let usual = self.usual(cx);
         let is_pending = |attempt: &StoreAttempt| {
             let factor = SLOW_FACTOR * (attempt.bytes / usual.bytes.max(1)).clamp(1, MOST_SIZE_FACTOR);
-            let wait =
-                (STORE_WAIT + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND).max(factor * usual.took);
+            let wait = (cx.link.store_wait() + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND)
+                .max(factor * usual.took);
             !attempt.failed && cx.now < attempt.since + wait && cx.cluster.member(attempt.node).up
         };
         let mut expected: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();

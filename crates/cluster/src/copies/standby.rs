@@ -11,9 +11,6 @@ use crate::state::{ClusterState, ObjectRef};
 /// This much is fetched so quickly that it need not be copied in advance.
 pub(crate) const QUICK_FETCH_BYTES: u64 = 1 << 20;
 
-/// A node asks for about this much at a time.
-pub(super) const ADVANCE_BYTES: u64 = 32 << 20;
-
 /// The deltas that `me` should copy. Each shard's newest come first, since the oldest will soon be replaced.
 ///
 /// Those with a holder that is down are left to the repair, which waits until the failover is over.

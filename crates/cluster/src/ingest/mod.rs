@@ -17,9 +17,9 @@ pub use losses::{DropsByMinute, LossHistory};
 use refusals::Refusals;
 pub(crate) use sessions::RegisteredFeed;
 use sessions::TapSessions;
-pub(crate) use turns::SpareMemory;
-use turns::{ClusterSize, Turns};
+use turns::Turns;
 
+use crate::link::ClusterSize;
 use crate::node::{Context, LinkId, Output, Shards};
 use crate::settings::Tuning;
 use crate::state::{ClusterState, Tap};
@@ -49,7 +49,7 @@ impl Ingest {
     pub fn new(me: NodeId, cluster: &ClusterState, tuning: &Tuning) -> Ingest {
         Ingest {
             sessions: TapSessions::default(),
-            turns: Turns::new(me, tuning, ClusterSize::of(cluster)),
+            turns: Turns::new(me, tuning, ClusterSize::of(cluster).taps),
             admission: Admission::new(&cluster.member(me).spec.address),
             refusals: Refusals::default(),
             losses: LossHistory::default(),
@@ -63,14 +63,14 @@ impl Ingest {
     /// Returns the tap that the link fed.
     pub fn handle_closed(
         &mut self,
+        cx: &mut Context,
         link: LinkId,
         by_agent: bool,
         by_peer: bool,
-        now: SteadyTime,
     ) -> Option<TapId> {
         let feed = self.sessions.registered(link);
-        self.sessions.handle_closed(link, by_agent, by_peer, now);
-        self.turns.close(link);
+        self.sessions.handle_closed(link, by_agent, by_peer, cx.now);
+        self.turns.close(&mut cx.link, link);
         feed.map(|feed| feed.tap)
     }
 
@@ -80,7 +80,7 @@ impl Ingest {
             (ToNode::Holding(holding), _) => return self.sessions.handle_holding(cx, link, holding),
             (ToNode::Heartbeat(beat), Some(RegisteredFeed { tap, incarnation })) => {
                 self.sessions.handle_heartbeat(link, &beat);
-                self.turns.handle_heartbeat(link, cx.now);
+                self.turns.handle_heard(&mut cx.link, link, cx.now);
                 self.refusals.handle_counters(tap, &beat.counters, cx.now);
                 let own = &cx.cluster.taps[usize::from(tap)];
                 if let Some(feed) = own.feed.filter(|_| own.incarnation == incarnation) {
@@ -90,7 +90,7 @@ impl Ingest {
             }
             (ToNode::Data(data), Some(feed)) => {
                 let is_on_grid = data.step_start == cx.cluster.layout.floor(data.step_start);
-                if is_on_grid && self.turns.handle_data(link, &data, cx.now).is_ok() {
+                if is_on_grid && self.turns.handle_data(&mut cx.link, link, &data, cx.now).is_ok() {
                     return Some(Arrival::Data(feed, data));
                 }
                 let name = &cx.cluster.taps[usize::from(feed.tap)].spec.name;
@@ -99,23 +99,24 @@ impl Ingest {
                 self.sessions.close(link);
             }
             (ToNode::Ask(ask), Some(_)) => self.turns.handle_ask(link, ask, cx.now),
-            (ToNode::Yield, Some(_)) => self.turns.end_turn(link, cx.now),
+            (ToNode::Yield, Some(_)) => self.turns.end_turn(&mut cx.link, link, cx.now),
             (ToNode::Heartbeat(beat), None) if beat.is_queued => self.sessions.note_queued(link),
             (_, None) => {}
         }
         None
     }
 
-    pub fn handle_copy_arriving(&mut self, from: NodeId, duration: Micros, now: SteadyTime) {
-        self.turns.handle_copy_arriving(from, duration, now);
+    /// Part of a message has arrived.
+    pub fn handle_sending(&mut self, cx: &mut Context, link: LinkId) {
+        self.turns.handle_heard(&mut cx.link, link, cx.now);
     }
 
     /// Call it after a tap's message, and whenever the analysis has moved on. `awaited` is the first slices that it
     /// has yet to take.
-    pub fn give_turns(&mut self, cx: &mut Context, awaited: Awaited, spare: Option<SpareMemory>) {
-        self.turns.set_spare(spare);
+    pub fn give_turns(&mut self, cx: &mut Context, awaited: Awaited, spare_bytes: u64) {
+        self.turns.set_spare_bytes(spare_bytes);
         self.turns.handle_progress(awaited);
-        while let Some((link, message)) = self.turns.poll(cx.now) {
+        while let Some((link, message)) = self.turns.poll(&mut cx.link, cx.now) {
             cx.emit(Output::ToTap { link, message });
         }
     }
@@ -124,8 +125,13 @@ impl Ingest {
     /// current.
     pub fn review(&mut self, cx: &mut Context, shards: &Shards, max_lag: Micros, leads: bool) {
         self.sessions.review(cx, shards, &mut self.turns, max_lag, leads);
-        self.turns.set_cluster_size(ClusterSize::of(&cx.cluster));
-        self.turns.tick(cx.now, |link, message| cx.emit(Output::ToTap { link, message }));
+        let size = ClusterSize::of(&cx.cluster);
+        self.turns.set_taps(size.taps);
+        cx.link.set_cluster_size(size);
+        cx.link.tick(cx.now);
+        self.turns.tick(&mut cx.link, cx.now, |link, message| {
+            cx.outputs.push_back(Output::ToTap { link, message })
+        });
     }
 
     pub fn send_acks(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {
@@ -167,11 +173,6 @@ impl Ingest {
     /// Whether all of the tap's recent packets were refused or dropped.
     pub fn loses_all(&self, tap: TapId, now: SteadyTime) -> bool {
         self.refusals.are_total(tap, now)
-    }
-
-    /// For how long, since the process started, some tap has had to wait for room on the node's link.
-    pub fn link_busy(&self) -> Micros {
-        self.turns.link_busy()
     }
 
     pub fn losses(&self) -> &LossHistory {

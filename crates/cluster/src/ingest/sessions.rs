@@ -7,7 +7,8 @@ use crosstap_packet::{TapId, TrafficSource};
 use super::Arrival;
 use super::succession::{Departure, Successor};
 use super::takeovers::Takeovers;
-use super::turns::{Site, Turns};
+use super::turns::Turns;
+use crate::link::Site;
 use crate::node::{Context, LinkId, Output, Shards};
 use crate::state::{BusyNote, ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
@@ -268,7 +269,7 @@ impl TapSession {
                 tap_id.zip(tap).and_then(|(id, tap)| review.takeovers.for_predecessor(id, tap, hello));
             let message = farewell.unwrap_or_else(|| ToTap::Rejected(format!("tap {} {reason}", self.name)));
             cx.emit(Output::ToTap { link: id, message });
-            review.turns.close(id);
+            review.turns.close(&mut cx.link, id);
             return false;
         }
         let (Some(tap_id), Some(tap)) = (tap_id, tap.filter(|tap| !tap.retired)) else {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::copies::DiskEvent;
+pub use crate::link::LinkId;
+use crate::link::{ClusterSize, LinkBudget};
 use crate::object::Object;
 use crate::publish::{SinkEvent, SinkJob};
 use crate::state::{ClusterState, Command};
@@ -15,9 +17,6 @@ use crosstap_protocol::clock::ClockSample;
 use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
 use crosstap_timing::{Micros, SteadyTime};
-
-/// The driver's number for one tap connection, never used twice.
-pub type LinkId = u64;
 
 /// The driver's number for some objects that share a file on the node's disk.
 pub type PackId = u64;
@@ -174,9 +173,15 @@ pub(crate) struct Context {
     pub cluster: Arc<ClusterState>,
     pub outputs: VecDeque<Output>,
     pub last_request: RequestId,
+    pub link: LinkBudget,
 }
 
 impl Context {
+    pub fn new(me: NodeId, cluster: Arc<ClusterState>, now: SteadyTime) -> Context {
+        let link = LinkBudget::new(ClusterSize::of(&cluster));
+        Context { me, now, cluster, outputs: VecDeque::new(), last_request: 0, link }
+    }
+
     pub fn emit(&mut self, output: Output) {
         self.outputs.push_back(output);
     }
@@ -189,12 +194,6 @@ impl Context {
 
     #[cfg(test)]
     pub fn for_test(me: NodeId, cluster: ClusterState) -> Context {
-        Context {
-            me,
-            now: SteadyTime::ZERO,
-            cluster: Arc::new(cluster),
-            outputs: VecDeque::new(),
-            last_request: 0,
-        }
+        Context::new(me, Arc::new(cluster), SteadyTime::ZERO)
     }
 }

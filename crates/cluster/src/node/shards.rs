@@ -116,6 +116,11 @@ impl Shards {
         intact
     }
 
+    /// What all the node's tables may take.
+    pub fn table_budget_bytes(&self) -> u64 {
+        (self.shard_bytes.unwrap_or(0) * self.owned.len()) as u64
+    }
+
     fn share_memory(&mut self, cx: &mut Context) {
         self.next_budget = cx.now + HEARTBEAT;
         let step_bytes = self.step_sizes.largest_bytes();

@@ -174,8 +174,10 @@ impl Outbox {
         while self.is_cleared
             && busy.iter().sum::<u64>() <= self.budget_bytes / 2
             && let Some(id) = self.next_file(cx)
-            && self.uploads.admits(cx.now, &busy, outbox_file(cx, id).object.len)
+            && self.uploads.may_start(cx.now)
+            && cx.link.admits_upload(&busy, outbox_file(cx, id).object.len, cx.now)
         {
+            cx.link.begin_upload(cx.now);
             self.files.entry(id).and_modify(|file| file.state = UploadState::Fetching);
             busy.push(outbox_file(cx, id).object.len);
             fetcher.want(cx, id);
@@ -216,12 +218,13 @@ impl Outbox {
         }
     }
 
-    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held: Micros) {
+    pub fn handle_published(&mut self, cx: &mut Context, answered: RequestId, durable: bool, held: Micros) {
         for (&id, PendingFile { state, has_failed, .. }) in &mut self.files {
             if let UploadState::Uploading { request, began_at } = *state
                 && request == answered
             {
-                self.uploads.handle_end(cx.now, began_at, outbox_file(cx, id).object.len, durable);
+                self.uploads.handle_end(cx.now, began_at, durable);
+                cx.link.end_upload(outbox_file(cx, id).object.len, durable);
                 *has_failed |= !durable;
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {

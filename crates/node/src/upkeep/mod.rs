@@ -15,6 +15,7 @@ use crosstap_cluster::node::Node;
 use crosstap_consensus::Consensus;
 use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_host::memory::return_spare_memory;
+use crosstap_protocol::messages::LinkRoom;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_sink::{
     Digester, Retention, SETTLING_MINUTES, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before,
@@ -31,6 +32,8 @@ use crate::replica::Replica;
 use crate::sink::{NodeSink, withdraw_digests_if_settled};
 
 const UPKEEP_INTERVAL: Duration = TapHealth::INTERVAL.to_duration();
+/// Roll-ups read summaries back. So while the link carries a backlog they are put off, up to so many times in a row.
+const MOST_PUT_OFF: u32 = 5;
 
 /// Keeps up the sink until the returned value is dropped.
 ///
@@ -67,8 +70,11 @@ async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>, 
     let (mut drops, mut counting) = (UnwrittenDrops::default(), RepeatedTask::new("record the taps' drops"));
     let (mut digester, mut digesting) =
         (Digester::default(), RepeatedTask::new("write digests of summaries"));
+    let mut put_off = 0;
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
+        let is_full = node.ask(|node| node.link_room()).await == Some(LinkRoom::Full);
+        put_off = if is_full && put_off < MOST_PUT_OFF { put_off + 1 } else { 0 };
         let Some(status) = node.status().await.filter(|status| status.committed > CaptureTime::ZERO) else {
             continue;
         };
@@ -78,7 +84,7 @@ async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>, 
                 let sample = SampledTaps::before(status.committed, health(&status));
                 counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
             }
-            if Rota::of(&status).has_duty() && shared.may_publish() {
+            if Rota::of(&status).has_duty() && shared.may_publish() && put_off == 0 {
                 rolling_up.note(roll_up(sink, &status, server_bytes).await);
                 return_memory().await;
             }
@@ -99,6 +105,9 @@ async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>, 
                 counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
                 (is_beginning, recorded) = (false, Some(sample));
             }
+        }
+        if put_off > 0 {
+            continue;
         }
         rolling_up.note(roll_up(sink, &status, server_bytes).await);
         let Some(unpublished) = node.ask(first_unpublished_minute).await else { continue };

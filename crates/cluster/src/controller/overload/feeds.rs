@@ -9,7 +9,7 @@ use crate::state::ClusterState;
 #[derive(Clone, Copy)]
 pub(crate) struct Feeds {
     /// How far all of them have captured.
-    pub(super) captured: CaptureTime,
+    pub captured: CaptureTime,
     pub(super) fullest_percent: u8,
     /// How far the last watermark trails the median one, up to `captured`. What a late tap has yet to capture is no backlog.
     pub(super) straggles: Micros,

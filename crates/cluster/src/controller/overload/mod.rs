@@ -55,7 +55,7 @@ const MOST_BACKLOG: Micros = Micros::from_secs(60);
 const LEAST_ONE_IN: u16 = 16;
 
 /// With no more backlog than this at a commit, records are on time and there is room for a failover.
-const PUNCTUAL: Micros = Micros::from_secs(4);
+pub const PUNCTUAL: Micros = Micros::from_secs(4);
 /// With more than this they are late, or nearly so.
 const LATE: Micros = Micros::from_secs(8);
 /// Shards return once commits have been punctual for this long, and have slipped by less than that.

@@ -2,29 +2,23 @@
 //!
 //! `journal/turns.md` has the reasons and the measurements.
 
-mod copies_first;
-mod inflow;
 mod room;
-mod stutter;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use copies_first::CopiesFirst;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{Data, ToTap};
 use crosstap_protocol::tier::Precedence;
 use crosstap_protocol::turn::{Ask, Place, Turn};
 use crosstap_timing::{CaptureTime, HEARTBEAT, Micros, ROUND_TRIP, SteadyTime};
-use inflow::Inflow;
-pub(crate) use room::SpareMemory;
 use room::{HeldSlices, SliceRoom};
 
+use crate::link::{Flight, LinkBudget, Site};
 use crate::node::LinkId;
 use crate::settings::Tuning;
-use crate::state::{ClusterState, Tap};
 use crate::worker::Awaited;
 
 /// No step is this large. It keeps sums of what taps claim from overflowing.
@@ -33,44 +27,10 @@ const MAX_STEP_BYTES: u64 = 1 << 40;
 /// Call [`poll`](Self::poll) until it has nothing more after any other call.
 pub(super) struct Turns {
     me: NodeId,
-    size: ClusterSize,
     links: BTreeMap<LinkId, LinkTurns>,
     /// The links that have asked, in the order in which they are served.
     queue: BTreeSet<Request>,
     room: SliceRoom,
-    inflow: Inflow,
-    copies: CopiesFirst,
-    /// Whether the node waits for a tap, or is catching up afterwards.
-    is_held_up: bool,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct ClusterSize {
-    taps: u64,
-    nodes: u64,
-    step: Micros,
-}
-
-impl ClusterSize {
-    pub fn of(cluster: &ClusterState) -> ClusterSize {
-        let taps = cluster.taps.iter().filter(|tap| !tap.retired).count() as u64;
-        ClusterSize { taps, nodes: cluster.counted_nodes().count() as u64, step: cluster.layout.step }
-    }
-}
-
-/// The taps that share a link out of their site.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Site {
-    first_tap: usize,
-    taps: u64,
-}
-
-impl Site {
-    pub fn named(name: &str, cluster: &ClusterState) -> Site {
-        let is_there = |tap: &Tap| tap.spec.site == name;
-        let taps = cluster.taps.iter().filter(|tap| is_there(tap) && !tap.retired).count() as u64;
-        Site { first_tap: cluster.taps.iter().position(is_there).unwrap_or(0), taps }
-    }
 }
 
 /// Orders the taps that ask for the same slices. It differs from node to node. Otherwise all nodes would call on the
@@ -86,8 +46,7 @@ struct LinkTurns {
     /// The last step that it has asked for, and that step's size.
     step: Option<(CaptureTime, u64)>,
     held: HeldSlices,
-    /// When its last heartbeat came, unless slices may have held up the next.
-    heartbeat_at: Option<SteadyTime>,
+    heard_at: SteadyTime,
     standing: Turn,
     state: TurnState,
 }
@@ -99,27 +58,30 @@ enum TurnState {
     Sending { turn: Turn, since: SteadyTime },
 }
 
+/// A request for which there is memory.
+#[derive(Clone, Copy)]
+struct Candidate {
+    request: Request,
+    bytes: u64,
+    has_more: bool,
+    since: SteadyTime,
+}
+
 /// A tap has sent data without a turn, or far more than it asked for.
 #[derive(Debug, PartialEq)]
 pub(super) struct OutOfTurn;
 
 impl Turns {
-    pub fn new(me: NodeId, tuning: &Tuning, size: ClusterSize) -> Turns {
-        Turns {
-            me,
-            size,
-            links: BTreeMap::new(),
-            queue: BTreeSet::new(),
-            room: SliceRoom::new(tuning, size.taps, size.step),
-            inflow: Inflow::default(),
-            copies: CopiesFirst::default(),
-            is_held_up: false,
-        }
+    pub fn new(me: NodeId, tuning: &Tuning, taps: u64) -> Turns {
+        Turns { me, links: BTreeMap::new(), queue: BTreeSet::new(), room: SliceRoom::new(tuning, taps) }
     }
 
-    pub fn set_cluster_size(&mut self, size: ClusterSize) {
-        self.size = size;
-        self.room.share_among(size.taps);
+    pub fn set_taps(&mut self, taps: u64) {
+        self.room.share_among(taps);
+    }
+
+    pub fn set_spare_bytes(&mut self, bytes: u64) {
+        self.room.spare_bytes = bytes;
     }
 
     pub fn handle_progress(&mut self, awaited: Awaited) {
@@ -130,12 +92,6 @@ impl Turns {
             self.queue = self.queue.iter().map(requeue).collect();
         }
         self.room.handle_progress(awaited);
-    }
-
-    /// There is none except during a wait for a tap, and the catching up after it.
-    pub fn set_spare(&mut self, spare: Option<SpareMemory>) {
-        self.is_held_up = spare.is_some();
-        self.room.set_spare(spare.unwrap_or_default());
     }
 
     /// Returns the empty turn that measures the link's round trip.
@@ -151,7 +107,7 @@ impl Turns {
                 round_trip: ROUND_TRIP,
                 step: None,
                 held: HeldSlices::default(),
-                heartbeat_at: None,
+                heard_at: now,
                 standing: Turn::default(),
                 state,
             },
@@ -159,10 +115,10 @@ impl Turns {
         ToTap::Turn { turn, waited: Micros::ZERO }
     }
 
-    pub fn close(&mut self, id: LinkId) {
+    pub fn close(&mut self, budget: &mut LinkBudget, id: LinkId) {
         let Some(link) = self.links.remove(&id) else { return };
         self.room.resize_step(link.step.map_or(0, |(_, bytes)| bytes), 0);
-        self.inflow.forget(id);
+        budget.forget_turn(id);
         match link.state {
             TurnState::Idle => {}
             TurnState::Waiting { ask, .. } => {
@@ -191,15 +147,21 @@ impl Turns {
         }
     }
 
-    pub fn handle_heartbeat(&mut self, id: LinkId, now: SteadyTime) {
-        if let Some(last) = self.links.get_mut(&id).and_then(|link| link.heartbeat_at.replace(now)) {
-            self.inflow.stutter.handle_interval(now - last, now);
+    pub fn handle_heard(&mut self, budget: &mut LinkBudget, id: LinkId, now: SteadyTime) {
+        if let Some(link) = self.links.get_mut(&id) {
+            budget.handle_heard(id, std::mem::replace(&mut link.heard_at, now), now);
         }
     }
 
-    pub fn handle_data(&mut self, id: LinkId, data: &Data, now: SteadyTime) -> Result<(), OutOfTurn> {
+    pub fn handle_data(
+        &mut self,
+        budget: &mut LinkBudget,
+        id: LinkId,
+        data: &Data,
+        now: SteadyTime,
+    ) -> Result<(), OutOfTurn> {
+        self.handle_heard(budget, id, now);
         let link = self.links.get_mut(&id).ok_or(OutOfTurn)?;
-        link.heartbeat_at = None;
         // A message's slices share its memory, which is freed with the last of them.
         let last_shard = data.parts.iter().map(|part| part.shard).max().unwrap_or(ShardId(0));
         self.room.hold(&mut link.held, (data.step_start, last_shard), data.cost_bytes())?;
@@ -210,7 +172,7 @@ impl Turns {
                 link.state = TurnState::Sending { turn: rest, since };
                 self.room.release(turn.left_bytes() - rest.left_bytes());
                 if rest.is_over() {
-                    self.end_turn(id, now);
+                    self.end_turn(budget, id, now);
                 }
             }
             _ if link.standing.covers(data.cost_bytes()) => link.standing = link.standing.after(data),
@@ -219,42 +181,45 @@ impl Turns {
         Ok(())
     }
 
-    pub fn end_turn(&mut self, id: LinkId, now: SteadyTime) {
+    pub fn end_turn(&mut self, budget: &mut LinkBudget, id: LinkId, now: SteadyTime) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let TurnState::Sending { turn, since } = link.state else { return };
         (link.state, link.round_trip) = (TurnState::Idle, link.round_trip.min(now - since));
         self.room.release(turn.left_bytes());
-        self.inflow.end(id, turn.left_bytes(), link.round_trip, now);
+        budget.end_turn(id, turn.left_bytes(), link.round_trip, now);
     }
 
-    pub fn handle_copy_arriving(&mut self, from: NodeId, duration: Micros, now: SteadyTime) {
-        self.copies.handle_arriving(from, duration, now);
-    }
-
-    /// The next turn to give.
-    pub fn poll(&mut self, now: SteadyTime) -> Option<(LinkId, ToTap)> {
-        let next = self.next_in_line();
-        let is_link_full = next.is_some() && self.inflow.is_full(self.size, &self.copies);
-        self.inflow.set_busy(is_link_full, now);
-        let (request @ (.., id), bytes, since) = next.filter(|_| !is_link_full)?;
-        let (link, turn) = (self.links.get_mut(&id)?, Turn::new(bytes));
+    /// The next turn to give. A tap's debt goes after live slices, unless those are behind too.
+    pub fn poll(&mut self, budget: &mut LinkBudget, now: SteadyTime) -> Option<(LinkId, ToTap)> {
+        budget.set_step_bytes(self.room.step_bytes());
+        let first = |is_owed| {
+            let mut requests =
+                self.queue.iter().filter(|request| self.room.is_owed(request.1) == is_owed).peekable();
+            let full = requests.peek().map(|_| budget.full_sites(is_owed))?;
+            self.candidate(budget, *requests.find(|(.., id)| !full.contains(&self.links[id].site))?)
+        };
+        let live = first(false);
+        let next =
+            live.filter(|live| !(live.has_more && budget.starves_backlog())).or_else(|| first(true)).or(live);
+        let bytes = next.and_then(|next| budget.turn_bytes(next.bytes));
+        budget.set_busy(live.is_some() && bytes.is_none(), now);
+        let (Candidate { request: request @ (_, from, _, id), since, .. }, bytes) = next.zip(bytes)?;
+        let (link, turn, is_backlog) = (self.links.get_mut(&id)?, Turn::new(bytes), self.room.is_owed(from));
         self.queue.remove(&request);
         self.room.reserve(bytes);
-        self.inflow.begin(id, link.site, bytes, now);
+        budget.begin_turn(id, Flight { site: link.site, is_backlog, began_at: now, bytes });
         link.state = TurnState::Sending { turn, since: now };
         Some((id, ToTap::Turn { turn, waited: now - since + link.round_trip }))
     }
 
     /// Renews standing turns, and tells the taps that have waited long that the time is the cluster's. They cannot know
     /// that their link has delivered the request. Nor can a tap know that its turn is slow because the node's link is full.
-    pub fn tick(&mut self, now: SteadyTime, mut send: impl FnMut(LinkId, ToTap)) {
-        self.inflow.set_slow_turns_aside(now);
-        self.copies.tick(now);
-        let may_stand = self.room.has_room_for_standing_turns() && !self.copies.is_in_force();
-        let standing_bytes = may_stand.then(|| self.room.standing_bytes());
-        let full_for = self.copies.poll_full(now);
+    pub fn tick(&mut self, budget: &mut LinkBudget, now: SteadyTime, mut send: impl FnMut(LinkId, ToTap)) {
+        let standing_bytes = budget.standing_bytes().filter(|_| self.room.has_room_for_standing_turns());
+        let standing_bytes = standing_bytes.map(|bytes| bytes.min(self.room.standing_bytes()));
+        let full_for = budget.poll_full(now);
         for (&id, link) in &mut self.links {
-            if let Some(duration) = full_for.filter(|_| !self.inflow.is_slow(id)) {
+            if let Some(duration) = full_for.filter(|_| !budget.is_slow(id)) {
                 send(id, ToTap::LinkFull { duration });
             }
             if let Some(more) = standing_bytes.and_then(|bytes| link.standing.renewal(bytes)) {
@@ -270,21 +235,13 @@ impl Turns {
         }
     }
 
-    /// For how long in all a tap has had to wait for room on the link.
-    pub fn link_busy(&self) -> Micros {
-        self.inflow.busy()
-    }
-
-    /// The first request whose site has room, the size of its turn and when it was made, if there is memory for it.
-    fn next_in_line(&self) -> Option<(Request, u64, SteadyTime)> {
-        let full = if self.is_held_up { self.inflow.full_sites(self.size) } else { Vec::new() };
-        let request @ (.., id) = *self.queue.iter().find(|(.., id)| !full.contains(&self.links[id].site))?;
+    fn candidate(&self, budget: &LinkBudget, request @ (.., id): Request) -> Option<Candidate> {
         let link = self.links.get(&id)?;
         let (TurnState::Waiting { ask, since, .. }, (_, whole_bytes)) = (link.state, link.step?) else {
             return None;
         };
-        // On a full link, one tap's later steps would keep out those of the others that the analysis waits for.
-        let ask = Ask { has_more: ask.has_more && !self.copies.is_in_force(), ..ask };
-        Some((request, self.room.turn_bytes(ask, whole_bytes, self.queue.len() == 1)?, since))
+        let wanted = Ask { has_more: ask.has_more && budget.admits_later_steps(), ..ask };
+        let bytes = self.room.turn_bytes(wanted, whole_bytes, self.queue.len() == 1)?;
+        Some(Candidate { request, bytes, has_more: ask.has_more, since })
     }
 }

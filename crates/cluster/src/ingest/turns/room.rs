@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use crosstap_protocol::messages::MAX_FEED_FRAME_BYTES;
 use crosstap_protocol::tier::{Precedence, Tiers};
 use crosstap_protocol::turn::{Ask, Place};
-use crosstap_timing::Micros;
 
 use super::OutOfTurn;
 use crate::settings::Tuning;
@@ -15,32 +14,18 @@ use crate::worker::Awaited;
 const MESSAGE_OVERHEAD_BYTES: u64 = 256;
 /// All standing turns together are one part in this many of the queue. No more can arrive unasked at once.
 const STANDING_ONE_IN: u64 = 32;
-
-/// A node that catches up keeps so many steps ready beyond the awaited one.
-const STEPS_AHEAD: u64 = 2;
-
-/// Memory that the tables do not need, and that slices may have during a wait for a tap and the catching up after it.
-///
-/// The link and the processor are idle during the wait, so the other taps' backlog is fetched then. Afterwards the node
-/// lives on that stock for a while, which leaves the link to the copies.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct SpareMemory {
-    pub bytes: u64,
-    /// Whether the wait still lasts.
-    pub is_stocking_up: bool,
-}
+/// The awaited step and the next two.
+const STEPS_AT_HAND: u64 = 3;
 
 pub(super) struct SliceRoom {
     /// For all standing turns. The two limits below leave it out.
     standing_bytes: u64,
-    /// The most that may be taken for the sake of later steps than the awaited one.
+    /// What may always be taken for the sake of later steps than the awaited one.
     queue_bytes: u64,
     /// The most for that step itself. It also leaves out the [shares](Self::share_bytes).
     window_bytes: u64,
-    spare: SpareMemory,
-    /// The most that has been spare.
-    most_spare_bytes: u64,
-    step: Micros,
+    /// Memory that the tables do not need.
+    pub spare_bytes: u64,
     taps: u64,
     /// The size of a step: the sum of those that the taps last asked for.
     step_bytes: u64,
@@ -64,16 +49,14 @@ struct HeldQueue {
 }
 
 impl SliceRoom {
-    pub fn new(tuning: &Tuning, taps: u64, step: Micros) -> SliceRoom {
+    pub fn new(tuning: &Tuning, taps: u64) -> SliceRoom {
         let standing_bytes = tuning.queue_bytes() / STANDING_ONE_IN;
         let queue_bytes = tuning.queue_bytes() - standing_bytes;
         SliceRoom {
             standing_bytes,
             queue_bytes,
             window_bytes: tuning.window_bytes() - standing_bytes - queue_bytes / 2,
-            spare: SpareMemory::default(),
-            most_spare_bytes: 0,
-            step,
+            spare_bytes: 0,
             taps: taps.max(1),
             step_bytes: 0,
             awaited: Awaited::default(),
@@ -86,8 +69,15 @@ impl SliceRoom {
         self.taps = taps.max(1);
     }
 
-    pub fn set_spare(&mut self, spare: SpareMemory) {
-        (self.spare, self.most_spare_bytes) = (spare, self.most_spare_bytes.max(spare.bytes));
+    pub fn step_bytes(&self) -> u64 {
+        self.step_bytes
+    }
+
+    /// Whether the analysis has gone on without the slice at `place`.
+    pub fn is_owed(&self, (step_start, shard): Place) -> bool {
+        self.awaited
+            .of_precedence(self.tiers().precedence(shard))
+            .is_some_and(|(awaited, _)| step_start < awaited)
     }
 
     /// One tap's steps have changed in size.
@@ -121,18 +111,14 @@ impl SliceRoom {
         // Sparse traffic passes thousands of steps a second, which cannot each take a round trip.
         let least_bytes = if is_alone { share_bytes } else { self.standing_bytes() };
         let wanted_bytes = if ask.has_more { step_bytes.max(least_bytes) } else { step_bytes };
-        let limit_bytes = if ask.from.0 <= awaited.0 { self.window_bytes } else { self.queue_bytes };
-        let is_near = ask.from.0 <= awaited.0.saturating_add(STEPS_AHEAD * self.step);
-        // A tap that is up to date stays so, or a second backlog would fill the link just when the stock has run out.
-        let may_stock = is_near || self.spare.is_stocking_up || !ask.has_more;
-        let spare_bytes = if may_stock { self.spare.bytes } else { 0 };
+        let limit_bytes = if ask.from.0 <= awaited.0 { self.window_bytes } else { self.later_bytes() };
         let [first_bytes, second_bytes] = self.held.queues.each_ref().map(|queue| queue.bytes);
         // Deferred slices may wait for long. So each precedence has a queue of its own, and both fit in the window.
         let (precedence_bytes, others_bytes) = match precedence {
-            Precedence::First => (limit_bytes + spare_bytes, second_bytes),
+            Precedence::First => (limit_bytes, second_bytes),
             Precedence::Second => (self.queue_bytes, first_bytes),
         };
-        let most_bytes = (precedence_bytes + others_bytes).min(self.window_bytes + spare_bytes);
+        let most_bytes = (precedence_bytes + others_bytes).min(self.window_bytes);
         let mut free_bytes = most_bytes.saturating_sub(self.held.bytes() + self.reserved_bytes);
         // Only the awaited slices can free any memory, so they never wait for it.
         if ask.from <= awaited {
@@ -162,13 +148,20 @@ impl SliceRoom {
     /// which takes a tap that asks for the awaited slices and then sends later ones.
     pub fn hold(&mut self, of_link: &mut HeldSlices, place: Place, bytes: u64) -> Result<(), OutOfTurn> {
         of_link.free(self.awaited);
-        if of_link.bytes() > 2 * self.window_bytes + self.most_spare_bytes + MAX_FEED_FRAME_BYTES as u64 {
+        if of_link.bytes() > 2 * self.window_bytes + MAX_FEED_FRAME_BYTES as u64 {
             return Err(OutOfTurn);
         }
         for held in [of_link, &mut self.held] {
             held.add(place, bytes + MESSAGE_OVERHEAD_BYTES);
         }
         Ok(())
+    }
+
+    /// The most that may be taken for the sake of later steps. With too few at hand, receiving and analysing would take turns.
+    fn later_bytes(&self) -> u64 {
+        let wanted_bytes =
+            (STEPS_AT_HAND * self.step_bytes).min(self.window_bytes.saturating_sub(self.step_bytes));
+        wanted_bytes.clamp(self.queue_bytes, self.queue_bytes + self.spare_bytes)
     }
 
     /// What each tap can always send from the awaited slice on. No turn is cut to less.

@@ -4,6 +4,7 @@ use crosstap_protocol::tier::Tiers;
 use crosstap_timing::{MILLISECOND, SECOND};
 
 use super::*;
+use crate::link::ClusterSize;
 
 const MIB: u64 = 1 << 20;
 const SHARDS: u64 = 16;
@@ -13,6 +14,7 @@ const OVERHEAD_BYTES: u64 = 96;
 /// One of 21 nodes, whose taps have an endless backlog. Its link is shared equally by the taps that send.
 struct Rig {
     turns: Turns,
+    budget: LinkBudget,
     tuning: Tuning,
     taps: Vec<Tap>,
     now: SteadyTime,
@@ -60,17 +62,20 @@ impl Rig {
     fn new(usable_mib: u64, slices_kib: &[u64], round_trip_ms: u64) -> Rig {
         let tuning = Tuning::with_usable_bytes(usable_mib * MIB);
         let size = ClusterSize { taps: slices_kib.len() as u64, nodes: 21, step: 2 * SECOND };
-        let (mut turns, now) = (Turns::new(NodeId(0), &tuning, size), SteadyTime::from_millis(round_trip_ms));
+        let (mut turns, now) =
+            (Turns::new(NodeId(0), &tuning, size.taps), SteadyTime::from_millis(round_trip_ms));
+        let mut budget = LinkBudget::new(size);
         let taps =
             Vec::from_iter(slices_kib.iter().map(|kib| Tap { slice_bytes: kib << 10, ..Tap::default() }));
         for (link, tap) in (0..).zip(&taps) {
             turns.open(link, Site { first_tap: link as usize, taps: 1 }, SteadyTime::ZERO);
-            turns.end_turn(link, now);
+            turns.end_turn(&mut budget, link, now);
             turns.handle_ask(link, tap.ask(), now);
         }
         let zeros = vec![0; 16 << 20].into();
         Rig {
             turns,
+            budget,
             tuning,
             taps,
             now,
@@ -99,8 +104,9 @@ impl Rig {
         self.now += MILLISECOND;
         let (now, analysed) = (self.now, self.analysed_slices());
         self.turns.handle_progress(awaited(analysed));
-        self.turns.tick(now, |_, _| {});
-        while let Some((link, ToTap::Turn { turn, .. })) = self.turns.poll(now) {
+        self.budget.tick(now);
+        self.turns.tick(&mut self.budget, now, |_, _| {});
+        while let Some((link, ToTap::Turn { turn, .. })) = self.turns.poll(&mut self.budget, now) {
             self.taps[link as usize].turn = Some((turn, now + self.round_trip_ms * MILLISECOND));
         }
         let is_sending = |tap: &Tap| !tap.is_cut_off && tap.turn.is_some_and(|(_, from)| from <= now);
@@ -109,7 +115,7 @@ impl Rig {
             tap.arrived_bytes += self.bytes_per_ms / self.senders as u64;
             while let Some((turn, from)) = tap.turn.filter(|_| tap.arrived_bytes >= tap.slice_bytes) {
                 let data = data(place(tap.sent_slices), self.zeros.slice(..tap.slice_bytes as usize));
-                self.turns.handle_data(link, &data, now).unwrap();
+                self.turns.handle_data(&mut self.budget, link, &data, now).unwrap();
                 (tap.sent_slices, tap.arrived_bytes) =
                     (tap.sent_slices + 1, tap.arrived_bytes - tap.slice_bytes);
                 tap.turn = Some((turn.after(&data), from)).filter(|(rest, _)| !rest.is_over());
@@ -130,7 +136,7 @@ fn a_backlog_fills_the_link_from_few_taps_at_a_time_and_the_oldest_steps_come_fi
     assert!(rig.run(4000) >= 85);
     let steps = || rig.taps.iter().map(|tap| tap.sent_slices / SHARDS);
     assert!(rig.senders <= 24 && steps().max() <= steps().min().map(|least| least + 1));
-    assert!(rig.turns.link_busy() > 3900 * MILLISECOND);
+    assert!(rig.budget.busy() > 3900 * MILLISECOND);
 }
 
 #[test]
@@ -142,18 +148,16 @@ fn on_a_link_that_is_far_too_narrow_most_taps_still_wait_so_that_none_is_blamed(
 }
 
 #[test]
-fn spare_memory_takes_the_backlog_during_a_wait_and_the_awaited_tap_then_has_the_link_to_itself() {
-    let mut rig = Rig::new(1024, &[200; 20], 1);
-    let steps = |rig: &Rig, tap: usize| rig.taps[tap].sent_slices / SHARDS;
-    rig.taps[0].is_cut_off = true;
-    rig.turns.set_spare(Some(SpareMemory { bytes: 640 * MIB, is_stocking_up: true }));
-    rig.run(5000);
-    let stock = steps(&rig, 1);
-    assert!(stock >= 10 && rig.most_held_bytes <= 640 * MIB + rig.tuning.queue_bytes(), "{stock}");
-    rig.taps[0].is_cut_off = false;
-    rig.turns.set_spare(Some(SpareMemory { bytes: 640 * MIB, is_stocking_up: false }));
-    rig.run(80);
-    assert!(steps(&rig, 0) >= 5 && steps(&rig, 1) == stock, "{}", steps(&rig, 0));
+fn the_two_steps_after_the_awaited_one_are_fetched_if_the_tables_can_spare_the_memory() {
+    let steps = |spare_bytes| {
+        // The queue holds a step and a third.
+        let mut rig = Rig::new(1024, &[150; 20], 1);
+        rig.turns.set_spare_bytes(spare_bytes);
+        rig.taps[0].is_cut_off = true;
+        rig.run(3000);
+        rig.taps[1..].iter().map(|tap| tap.sent_slices).sum::<u64>() / (18 * SHARDS)
+    };
+    assert_eq!([0, 500 * MIB].map(steps), [1, 3]);
 }
 
 #[test]
@@ -173,12 +177,14 @@ fn a_round_trip_brings_several_small_steps() {
 
 #[test]
 fn a_standing_turn_is_renewed_when_half_is_used_and_only_while_there_is_memory() {
-    let Rig { mut turns, tuning, now, zeros, .. } = Rig::new(512, &[1], 1);
+    let Rig { mut turns, mut budget, tuning, now, zeros, .. } = Rig::new(512, &[1], 1);
     turns.handle_progress(awaited(0));
     let mut renewals = 0;
     let sent = (1..1000).take_while(|step| {
-        turns.tick(now, |_, _| renewals += 1);
-        turns.handle_data(0, &data(place(step * SHARDS), zeros.slice(..MIB as usize / 8)), now).is_ok()
+        turns.tick(&mut budget, now, |_, _| renewals += 1);
+        turns
+            .handle_data(&mut budget, 0, &data(place(step * SHARDS), zeros.slice(..MIB as usize / 8)), now)
+            .is_ok()
     });
     let sent_bytes = sent.count() as u64 * MIB / 8;
     assert!((tuning.queue_bytes() / 3..tuning.queue_bytes()).contains(&sent_bytes));
@@ -217,7 +223,9 @@ fn while_a_tap_is_awaited_the_others_fill_only_the_queue_and_are_told_once_that_
     let queue_bytes = rig.tuning.queue_bytes();
     assert!((queue_bytes / 2..=queue_bytes).contains(&rig.most_held_bytes));
     let mut told = Vec::new();
-    (1..3).for_each(|seconds| rig.turns.tick(rig.now + seconds * SECOND, |link, _| told.push(link)));
+    (1..3).for_each(|seconds| {
+        rig.turns.tick(&mut rig.budget, rig.now + seconds * SECOND, |link, _| told.push(link))
+    });
     told.sort_unstable();
     assert_eq!(told, [1, 2, 3]);
 }
@@ -228,15 +236,15 @@ fn a_closed_link_gives_back_its_turns_memory() {
     let later = Ask { from: place(SHARDS), step_bytes: 4 * MIB, has_more: false };
     (0..2).for_each(|link| rig.turns.handle_ask(link, later, rig.now));
     rig.turns.handle_progress(awaited(0));
-    let (first, _) = rig.turns.poll(rig.now).unwrap();
-    assert_eq!(rig.turns.poll(rig.now), None);
-    rig.turns.close(first);
-    assert_eq!(rig.turns.poll(rig.now).unwrap().0, 1 - first);
+    let (first, _) = rig.turns.poll(&mut rig.budget, rig.now).unwrap();
+    assert_eq!(rig.turns.poll(&mut rig.budget, rig.now), None);
+    rig.turns.close(&mut rig.budget, first);
+    assert_eq!(rig.turns.poll(&mut rig.budget, rig.now).unwrap().0, 1 - first);
 }
 
 #[test]
 fn deferred_slices_neither_come_before_later_prompt_ones_nor_take_their_memory() {
-    let Rig { mut turns, tuning, now, zeros, .. } = Rig::new(64, &[128; 2], 1);
+    let Rig { mut turns, mut budget, tuning, now, zeros, .. } = Rig::new(64, &[128; 2], 1);
     let (prompt, deferred) = (place(9 * SHARDS), place(SHARDS - 1));
     let ask = |from| Ask { from, step_bytes: tuning.queue_bytes(), has_more: false };
     turns.handle_ask(0, ask(deferred), now);
@@ -244,68 +252,61 @@ fn deferred_slices_neither_come_before_later_prompt_ones_nor_take_their_memory()
     let mut awaited = Awaited::new(Tiers { first_deferred: deferred.1, ..Tiers::default() });
     [prompt, deferred].into_iter().for_each(|place| awaited.add(place));
     turns.handle_progress(awaited);
-    assert_eq!(turns.poll(now).unwrap().0, 1);
-    turns.end_turn(1, now);
+    assert_eq!(turns.poll(&mut budget, now).unwrap().0, 1);
+    turns.end_turn(&mut budget, 1, now);
 
-    assert_eq!(turns.poll(now).unwrap().0, 0);
-    turns.handle_data(0, &data(deferred, zeros.slice(..tuning.queue_bytes() as usize)), now).unwrap();
+    assert_eq!(turns.poll(&mut budget, now).unwrap().0, 0);
+    turns
+        .handle_data(&mut budget, 0, &data(deferred, zeros.slice(..tuning.queue_bytes() as usize)), now)
+        .unwrap();
     turns.handle_ask(1, ask(place(10 * SHARDS)), now);
-    let Some((1, ToTap::Turn { turn, .. })) = turns.poll(now) else { panic!("no turn for the next step") };
+    let Some((1, ToTap::Turn { turn, .. })) = turns.poll(&mut budget, now) else {
+        panic!("no turn for the next step")
+    };
     assert!(turn.left_bytes() > tuning.queue_bytes() / 2);
 }
 
 #[test]
 fn data_is_refused_without_a_turn_and_from_a_tap_that_keeps_sending_other_steps_than_it_asks_for() {
-    let Rig { mut turns, taps, now, zeros, .. } = Rig::new(64, &[1], 1);
+    let Rig { mut turns, mut budget, taps, now, zeros, .. } = Rig::new(64, &[1], 1);
     turns.handle_progress(awaited(0));
-    assert_eq!(turns.handle_data(0, &data(place(0), zeros.clone()), now), Err(OutOfTurn));
+    assert_eq!(turns.handle_data(&mut budget, 0, &data(place(0), zeros.clone()), now), Err(OutOfTurn));
     let refused = (1..100).find(|step| {
         turns.handle_ask(0, taps[0].ask(), now);
-        turns.poll(now).unwrap();
-        turns.handle_data(0, &data(place(step * SHARDS), zeros.clone()), now).is_err()
+        turns.poll(&mut budget, now).unwrap();
+        turns.handle_data(&mut budget, 0, &data(place(step * SHARDS), zeros.clone()), now).is_err()
     });
     assert_eq!(refused, Some(18));
 }
 
-/// How many of 42 taps one of three nodes gives a turn, after so many seconds of heartbeats. One in four is
-/// lost if `is_lossy` says so, of a tap and that second.
-fn senders_after(seconds: u64, is_lossy: impl Fn(LinkId, u64) -> bool) -> usize {
-    let size = ClusterSize { taps: 42, nodes: 3, step: 2 * SECOND };
-    let (mut turns, mut now) =
-        (Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size), SteadyTime::ZERO);
-    turns.handle_progress(awaited(0));
-    for link in 0..size.taps {
-        turns.open(link, Site::default(), now);
-        turns.end_turn(link, now);
-        turns.handle_ask(link, Tap::default().ask(), now);
-    }
-    for beat in 0..4 * seconds {
-        now += HEARTBEAT;
-        let heard = (0..size.taps).filter(|&link| (beat + link) % 4 != 0 || !is_lossy(link, beat / 4));
-        heard.for_each(|link| turns.handle_heartbeat(link, now));
-    }
-    std::iter::from_fn(|| turns.poll(now)).count()
-}
-
-#[test]
-fn fewer_taps_send_while_the_nodes_link_loses_heartbeats() {
-    assert_eq!([0, 3, 70].map(|seconds| senders_after(seconds, |_, second| second < 10)), [28, 6, 28]);
-    assert_eq!(senders_after(10, |tap, _| tap < 6), 28, "one site's link is not the node's");
-}
-
-#[test]
-fn after_a_wait_a_few_taps_of_each_site_send_and_not_all_of_the_site_that_is_furthest_behind() {
+/// The first 20 of 140 taps are one site, and owe 20 s. Gives how many of them, and of the others, get a turn.
+fn senders_beside_a_debt(live_taps: u64, are_behind: bool) -> (usize, usize) {
     let (size, now) = (ClusterSize { taps: 140, nodes: 21, step: 2 * SECOND }, SteadyTime::ZERO);
-    let mut turns = Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size);
-    turns.handle_progress(awaited(0));
-    turns.set_spare(Some(SpareMemory::default()));
-    for link in 0..size.taps {
+    let (mut turns, budget) = (
+        Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size.taps),
+        &mut LinkBudget::new(size),
+    );
+    turns.handle_progress(awaited(20 * SHARDS));
+    for link in 0..20 + live_taps {
         turns.open(link, Site { first_tap: link as usize / 20, taps: 20 }, now);
-        turns.end_turn(link, now);
-        let from = (CaptureTime::from_secs(if link < 20 { 0 } else { 20 }), ShardId(0));
-        turns.handle_ask(link, Ask { from, step_bytes: 1000, has_more: false }, now);
+        turns.end_turn(budget, link, now);
+        let (from, has_more) = if link < 20 { (place(0), true) } else { (place(20 * SHARDS), are_behind) };
+        turns.handle_ask(link, Ask { from, step_bytes: 1000, has_more }, now);
     }
-    let mut senders = [0; 7];
-    std::iter::from_fn(|| turns.poll(now)).for_each(|(link, _)| senders[link as usize / 20] += 1);
-    assert_eq!(senders, [3; 7]);
+    let senders = std::iter::from_fn(|| turns.poll(budget, now));
+    let (owing, live): (Vec<_>, Vec<_>) = senders.partition(|&(link, _)| link < 20);
+    (owing.len(), live.len())
+}
+
+#[test]
+fn a_sites_debt_gets_a_few_of_the_turns_that_live_slices_leave() {
+    assert_eq!(
+        [120, 22, 0].map(|live_taps| senders_beside_a_debt(live_taps, false)),
+        [(0, 24), (2, 22), (3, 0)]
+    );
+}
+
+#[test]
+fn a_debt_does_not_starve_behind_the_backlog_of_the_other_taps() {
+    assert_eq!(senders_beside_a_debt(120, true), (3, 21));
 }

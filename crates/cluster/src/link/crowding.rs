@@ -18,7 +18,7 @@ const QUEUEING: Micros = DEFAULT_COMMIT_INTERVAL;
 const BREAK: Micros = COPY_NOTICE.times(5).divided_by(2);
 /// The number of senders is halved this often while copies queue up.
 const HALVING: Micros = Micros::from_millis(500);
-const MOST_HALVINGS: u32 = 3;
+const MOST_HALVINGS: u32 = 2;
 /// It is doubled this often while they do not: after their first queue, their second, and any later one.
 const DOUBLING: [Micros; 3] = [Micros::from_secs(1), Micros::from_secs(3), Micros::from_secs(8)];
 /// Earlier queues are forgotten once all taps have been back for this long.
@@ -29,7 +29,7 @@ const QUEUEING_ONE_IN: usize = 4;
 const SENDING: Micros = Micros::from_secs(6);
 
 #[derive(Default)]
-pub(super) struct CopiesFirst {
+pub(super) struct Crowding {
     /// For each peer, the first and the last notice since a break.
     arriving: BTreeMap<NodeId, (SteadyTime, SteadyTime)>,
     halvings: u32,
@@ -40,7 +40,7 @@ pub(super) struct CopiesFirst {
     polled_at: SteadyTime,
 }
 
-impl CopiesFirst {
+impl Crowding {
     /// The present copy has been arriving `duration`. A starved one trickles in so slowly that most notices are left out.
     pub fn handle_arriving(&mut self, from: NodeId, duration: Micros, now: SteadyTime) {
         let (first, last) = self.arriving.entry(from).or_insert((now, now));
@@ -75,6 +75,11 @@ impl CopiesFirst {
         self.is_in_force().then_some(duration)
     }
 
+    /// Whether copies have lately queued up.
+    pub fn is_recent(&self) -> bool {
+        self.is_in_force() || self.is_recovering
+    }
+
     pub fn is_in_force(&self) -> bool {
         self.halvings > 0
     }
@@ -93,7 +98,7 @@ mod tests {
     /// Of 24 senders, how many are left after each of these seconds. `arriving` names the peer whose copy is on its way.
     fn senders<const N: usize>(seconds: [u64; N], arriving: impl Fn(u64) -> Option<u16>) -> [u64; N] {
         seconds.map(|until_s| {
-            let mut copies = CopiesFirst::default();
+            let mut copies = Crowding::default();
             for time in (0..=until_s * SECOND / COPY_NOTICE).map(|notice| notice * COPY_NOTICE) {
                 let now = SteadyTime::ZERO + time;
                 arriving(time / SECOND)
@@ -106,24 +111,24 @@ mod tests {
 
     #[test]
     fn taps_give_way_while_a_peers_copies_queue_up() {
-        assert_eq!(senders([1, 2, 9], |second| (second < 10).then_some(1)), [24, 12, 3]);
+        assert_eq!(senders([1, 2, 9], |second| (second < 10).then_some(1)), [24, 12, 6]);
     }
 
     #[test]
-    fn taps_are_back_within_3_s_of_a_single_queue() {
-        assert_eq!(senders([4, 6, 7, 8], |second| (second < 5).then_some(1)), [3, 6, 12, 24]);
+    fn taps_are_back_within_2_s_of_a_single_queue() {
+        assert_eq!(senders([4, 6, 7], |second| (second < 5).then_some(1)), [6, 12, 24]);
     }
 
     #[test]
     fn taps_come_back_slowly_while_the_queue_keeps_returning_and_quickly_after_a_calm() {
         let queues = |second| [0..5, 10..15, 20..25, 70..75].iter().any(|queue| queue.contains(&second));
-        let seconds = [17, 18, 31, 33, 49, 74, 78];
-        assert_eq!(senders(seconds, |second| queues(second).then_some(1)), [3, 6, 3, 6, 24, 3, 24]);
+        let seconds = [17, 18, 31, 33, 41, 74, 77];
+        assert_eq!(senders(seconds, |second| queues(second).then_some(1)), [6, 12, 6, 12, 24, 6, 24]);
     }
 
     #[test]
     fn taps_give_way_to_a_copy_that_only_trickles() {
-        let mut copies = CopiesFirst::default();
+        let mut copies = Crowding::default();
         (1..=3).for_each(|second| {
             copies.handle_arriving(NodeId(1), second * SECOND, SteadyTime::from_secs(second))
         });
@@ -133,7 +138,7 @@ mod tests {
     #[test]
     fn a_few_slow_peers_among_many_do_not_pass_for_a_full_link() {
         let is_in_force = |slow_peers: u16| {
-            let mut copies = CopiesFirst::default();
+            let mut copies = Crowding::default();
             for tick in 0..50 {
                 let now = SteadyTime::ZERO + tick * COPY_NOTICE;
                 // The other peers' copies take a fifth of each commit interval.
