@@ -215,7 +215,9 @@ SELECT
     known_sum(if(same_roles, p.s2c_zero_windows, p.c2s_zero_windows), s2c_has_sent) AS s2c_zero_windows,
     argMin(if(same_roles, p.s2c_first_seq, p.c2s_first_seq), p.first_seen) AS s2c_first_seq,
     argMax(if(same_roles, p.s2c_last_seq, p.c2s_last_seq), p.last_seen) AS s2c_last_seq,
-    argMin(tuple(p.resumed_from), assumeNotNull(p.first_seen)).1 AS resumed_from,
+    -- A piece of late packets can begin before the first piece.
+    argMin(tuple(p.resumed_from), (NOT (p.resumed_from IS NULL AND assumeNotNull(p.first_seen) = p.began), assumeNotNull(p.first_seen))).1
+        AS resumed_from,
     multiIf(NOT partial, NULL, NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], partial_reasons)
         OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], partial_reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),

@@ -140,6 +140,8 @@ WITH resumed AS MATERIALIZED (
         if(c2s_lost_between_taps > 0, (-c2s_lost_between_taps, first_seen), NULL) AS c2s_loss_rank,
         if(s2c_lost_between_taps > 0, (-s2c_lost_between_taps, first_seen), NULL) AS s2c_loss_rank,
         c2s_taps != [] OR path != 'no_reply' AS client_has_sent, s2c_taps != [] OR path != 'no_reply' AS server_has_sent,
+        -- A piece of late packets can begin before the first piece.
+        resumed_from IS NULL AND first_seen = began AS is_origin,
         -- What a later piece shows of a handshake that was pending. Loss is null until that has succeeded.
         CASE WHEN handshake != 'midstream' THEN NULL
             WHEN (c2s_retransmissions IS NULL OR coalesce(c2s_lost_before_tap, c2s_spurious_retransmissions) IS NOT NULL)
@@ -161,7 +163,7 @@ WITH resumed AS MATERIALIZED (
         NULL AS partial,
         -- A late gap gives earlier_tap_gap to every later piece that its tap did not see. All pieces together show if it holds.
         list_filter(ordered_reasons(flatten(list(partial_reasons))), lambda reason: reason != 'earlier_tap_gap'
-            OR arg_min_null(resumed_from, first_seen) IS NOT NULL
+            OR NOT bool_or(is_origin) AND arg_min_null(resumed_from, first_seen) IS NOT NULL
             OR list_has_any(union_of(missing_taps), union_of(c2s_taps || s2c_taps))) AS partial_reasons,
         union_of(missing_taps) AS missing_taps,
         arg_min(handshake_rtt_us, first_seen) AS handshake_rtt_us,
@@ -192,7 +194,7 @@ WITH resumed AS MATERIALIZED (
         known_sum(s2c_zero_windows, server_has_sent) AS s2c_zero_windows,
         arg_min(s2c_first_seq, first_seen) AS s2c_first_seq,
         arg_max(s2c_last_seq, last_seen) AS s2c_last_seq,
-        arg_min_null(resumed_from, first_seen) AS resumed_from,
+        if(bool_or(is_origin), NULL, arg_min_null(resumed_from, first_seen)) AS resumed_from,
         NULL AS partial_scope,
         count(*) AS pieces,
         coalesce(arg_min(answer, first_seen) FILTER (answer != 'half_open'), max(answer)) AS late_answer

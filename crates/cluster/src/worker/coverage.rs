@@ -453,6 +453,42 @@ mod tests {
         );
     }
 
+    /// One tap has sent 2 s, and the shard has gone on to 9 s.
+    fn in_debt(tap: &Tap) -> Coverage {
+        let mut coverage = Coverage::new(vec![AckState::default()], CaptureTime::ZERO);
+        coverage.receive(0, 1, CaptureTime::ZERO..at(2), &Gaps::default());
+        assert_eq!(gaps_in(&mut coverage, std::slice::from_ref(tap), 0..9), []);
+        coverage
+    }
+
+    #[test]
+    fn owed_time_is_unanswered_and_its_next_owner_takes_it() {
+        let taps = [declared(CaptureTime::ZERO, None)];
+        let states = in_debt(&taps[0]).ack_states(at(9));
+        assert_eq!((states[0].answered(at(9)), states[0].refused(1, at(9))), (at(2), Some(Spans::default())));
+        let mut next = Coverage::new(states, at(9));
+        assert_eq!(next.receive(0, 1, at(2)..at(10), &Gaps::default()), Some(at(2)..at(10)));
+        assert_eq!((gaps_in(&mut next, &taps, 9..10), next.debts().count()), (vec![], 0));
+    }
+
+    #[test]
+    fn all_owed_time_is_refused_and_a_gap_once_the_tap_is_given_up_on() {
+        let tap = declared(CaptureTime::ZERO, None);
+        let mut coverage = in_debt(&tap);
+        let mut gaps = Vec::new();
+        coverage.pass(&[Tap { given_up: at(10), ..tap }], at(10), |_, gap| gaps.push(gap));
+        assert_eq!((gaps.pop(), gaps.len(), coverage.debts().count()), (Some(at(2)..at(10)), 0, 0));
+        assert_eq!(coverage.receive(0, 1, at(2)..at(4), &Gaps::default()), None);
+    }
+
+    #[test]
+    fn a_shard_waits_again_for_a_paying_tap_that_gains_no_ground() {
+        let taps = [declared(CaptureTime::ZERO, None)];
+        let mut coverage = in_debt(&taps[0]);
+        coverage.leaves = [Leave::Paying { until: at(60), most_owed: Micros::from_secs(30) }].into();
+        assert_eq!([32, 33].map(|second| coverage.reaches(&taps, at(second))), [true, false]);
+    }
+
     /// If it is the last to end, the shard never goes past that line.
     #[test]
     fn a_feed_that_breaks_off_on_a_grid_line_leaves_a_gap() {

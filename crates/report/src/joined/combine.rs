@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use crosstap_record::{
     Direction, HandshakeOutcome, Inferred, PartialReason, PartialReasons, Path, Record, Taps,
 };
+use crosstap_timing::CaptureTime;
 
 /// One connection as a single record. `pieces` are in time order, have the same roles, and are at least one.
 pub fn combine(pieces: &[Record]) -> Record {
@@ -42,7 +43,7 @@ pub fn combine(pieces: &[Record]) -> Record {
         rtt_taps: quickest.and_then(|piece| piece.rtt_taps),
         c2s,
         s2c,
-        resumed_from: first.resumed_from,
+        resumed_from: first.resumed_from.filter(|&began| !each().any(|piece| is_origin(piece, began))),
     };
     // A late gap gives this reason to every later piece that its tap did not see. All pieces together show if it holds.
     let mut own_taps = whole.c2s.taps.iter().chain(&whole.s2c.taps);
@@ -50,6 +51,11 @@ pub fn combine(pieces: &[Record]) -> Record {
         whole.partial_reasons.0 &= !(1 << PartialReason::EarlierTapGap as u8);
     }
     whole
+}
+
+/// A piece of late packets can begin before the first piece, which it names.
+fn is_origin(piece: &Record, began: CaptureTime) -> bool {
+    piece.resumed_from.is_none() && piece.first_seen == began
 }
 
 fn combine_direction(pieces: &[Record], side: fn(&Record) -> &Direction) -> Direction {

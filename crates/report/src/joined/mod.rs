@@ -173,7 +173,8 @@ impl PieceReader<'_> {
             if !piece.is_first() || halves::is_early(&piece.record) {
                 resumed = resumed.min(began);
             }
-            open = open.min(began);
+            // A piece of late packets can begin before the first.
+            open = open.min(began).min(piece.record.first_seen);
             hold_if(!piece.is_first())
         })
         .await?;

@@ -359,6 +359,52 @@ async fn early_records_that_prove_to_be_one_connection_are_one_row_with_exact_co
     assert_eq!(joined_rows(&early_halves(1).await, "", JoinLimits::default()).await.len(), 6);
 }
 
+/// An answer at 08:01, and a piece with its SYN, which came late. It began a minute sooner.
+pub async fn late_piece() -> Fixture {
+    let mut fixture = Fixture::empty();
+    let mut first =
+        Record { handshake: Handshake::Inferred, resumed_from: None, ..fixture.records[0].clone() };
+    first.partial_reasons.insert(PartialReason::TapBehind);
+    first.first_seen = CaptureTime::from_secs(1_800_000_060);
+    first.last_seen = first.first_seen + SECOND;
+    let (first_seen, resumed_from) = (first.first_seen - MINUTE, Some(first.first_seen));
+    let late = Record {
+        first_seen,
+        last_seen: first_seen,
+        resumed_from,
+        handshake: Handshake::Midstream,
+        ..first.clone()
+    };
+    fixture.records = vec![first, late];
+    fixture.publish(&fixture.commits().concat()).await;
+    fixture
+}
+
+#[tokio::test]
+async fn a_piece_of_late_packets_may_begin_before_the_first() {
+    let fixture = late_piece().await;
+    for filter in ["", "--to 2027-01-15T08:01"] {
+        assert_late_piece_is_joined(&fixture, filter).await;
+    }
+}
+
+/// The first piece does not show that it has such a later one, and to look back for all would hold most records of a stall.
+#[tokio::test]
+#[should_panic(expected = "the late piece is missing")]
+async fn a_piece_of_late_packets_is_joined_from_before_the_range() {
+    assert_late_piece_is_joined(&late_piece().await, "--from 2027-01-15T08:01").await;
+}
+
+async fn assert_late_piece_is_joined(fixture: &Fixture, filter: &str) {
+    let rows = joined_rows(fixture, filter, JoinLimits::default()).await;
+    let found = rows.iter().map(|row| json!([row["pieces"], row["handshake"], row["resumed_from"]]));
+    assert_eq!(
+        Vec::from_iter(found),
+        [json!([2, "inferred", null])],
+        "the late piece is missing with {filter:?}"
+    );
+}
+
 #[tokio::test]
 async fn an_open_piece_is_not_joined_with_the_half_that_it_includes() {
     let fixture = early_halves(0).await;

@@ -11,7 +11,7 @@ use crosstap_timing::MICROSECOND;
 use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
-use crate::joined::{add_version_1_files, early_halves, joined_rows, sink_with_pieces};
+use crate::joined::{add_version_1_files, early_halves, joined_rows, late_piece, sink_with_pieces};
 use crate::late_gaps;
 
 const QUERIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../queries");
@@ -93,6 +93,11 @@ async fn the_views_join_early_halves_as_the_look_up_does() {
     for skipped in [0, 1] {
         check_connections(&early_halves(skipped).await, Versions::One).await;
     }
+}
+
+#[tokio::test]
+async fn the_views_join_a_piece_of_late_packets_as_the_look_up_does() {
+    check_connections(&late_piece().await, Versions::One).await;
 }
 
 #[tokio::test]
