@@ -56,7 +56,10 @@ That rule needs connections that the tap shows both ways, and judged the tap as 
 | **The rule for darkness judges a sample of each side, and the nodes compare connections before and after** | The sample is about 130 packets a second at any rate. Each mirror already had its own count of both ways, which nothing read |
 
 A fixed share cannot judge a part, since one mirror in ten is less than the connections that always lack a direction. A side that loses only acknowledgements leaves no bytes missing, so a sender that goes on unanswered counts too.
-The connections from before are gone when a shard moves, so the shard's own gap carries the finding, and a new agent inherits the lost parts.
+The connections from before are gone when a shard moves, so the shard's own gap carries the finding.
+
+A tester, a model, broke the first version in three ways. It paired each side with its reverse, which a router behind VRRP does not have: 570 of 1,881 records were whole and wrong. It took any frame of a router for a sign
+that its sides were drained, but a router may use one address on all its links. And a new agent inherited only the parts that were lost already.
 
 The count comes 3 to 8 s after the loss. In `analyze`, a SYN that was retried after 16 s closed in that time, with no mark for its lost try. A late gap would have left the tap out of two minutes of every report, and printed records
 have no reader to join it. So `analyze` keeps back its records for 6 s or until the count.
@@ -76,7 +79,7 @@ The rules were not timed apart, nor from other changes between those commits. Tu
 
 ## What is left
 - TCP that goes on without a silence of 1 s is taken for mirrored, however thin. A route change that leaves one connection has the same frames.
-- A loss of one direction is missed if it lasts under 2 to 4 s. A side that was never busy is not watched, and a new agent does not know the parts that were still whole.
+- A loss of one direction is missed if it lasts under 2 to 4 s. A side that was never busy is not watched.
 - Bursts after a busy start have a gap for their first two pauses, unless routers' frames fill them.
 - Each node counts by itself, so on a light tap one may mark what another does not.
 - A cluster finds a lost direction some seconds late, and readers join those seconds as a whole gap. So records near its start also have `tap_gap`, and reports leave the tap's own out.

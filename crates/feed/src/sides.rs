@@ -1,8 +1,8 @@
 //! Watches each side of a mirrored link as a source of its own.
 //!
 //! Under asymmetric routing a tap shows hardly any connection both ways, so only the Ethernet addresses tell that one
-//! direction has stopped. A *side* is what one station sends to another. If it is [dark](crate::darkness) while the
-//! other side is busy, it has been lost or has taken another route.
+//! direction has stopped. A *side* is what one station sends to another. If it is [dark](crate::darkness) while
+//! another is busy, it has been lost or has taken another route.
 //!
 //! Darkness needs only about a hundred packets a second, so the sides get a sample.
 
@@ -13,17 +13,17 @@ use crosstap_timing::CaptureTime;
 
 use crate::darkness::{DARK, Darkness};
 
-/// Each takes 45 KiB. The busiest are the likeliest to be sampled first.
-const MAX_LINKS: usize = 32;
+/// Each takes 22 KiB. The busiest are the likeliest to be sampled first.
+pub(crate) const MAX_SIDES: usize = 64;
 /// So many packets are sampled between two reviews...
 const SAMPLES: u32 = 32;
 /// ...and so many while a side is overdue, since a flood on another may have crowded it out of the sample.
 const SEARCHING_SAMPLES: u32 = 1024;
-/// A link is forgotten once so many reviews have found only other links' packets.
-const IDLE_REVIEWS: u32 = 16;
+/// A side is forgotten once so many reviews have found only others' frames.
+const IDLE_REVIEWS: u32 = 32;
 
 pub(crate) struct Sides {
-    links: Vec<Link>,
+    sides: Vec<Side>,
     /// Counts down to the next sampled packet.
     until_sample: u32,
     /// The mean distance between samples. It varies, or traffic that alternates would show one side only.
@@ -36,22 +36,23 @@ pub(crate) struct Sides {
     has_silent_side: bool,
 }
 
-struct Link {
-    sides: Box<[Side; 2]>,
-    idle_reviews: u32,
-}
-
-struct Side {
-    stations: Stations,
+pub(crate) struct Side {
+    pub stations: Stations,
     darkness: Darkness,
-    activity: Activity,
-    lost_since: Option<CaptureTime>,
+    activity: Box<Activity>,
+    idle_reviews: u32,
+    /// These are as of the last review.
+    pub lost_since: Option<CaptureTime>,
+    /// It is busy, or its darkness has just ended.
+    pub is_whole: bool,
+    /// It is busy, or so lately was that it may yet turn out lost.
+    pub is_expected: bool,
 }
 
 impl Sides {
     pub fn new() -> Sides {
         Sides {
-            links: Vec::new(),
+            sides: Vec::new(),
             until_sample: 1,
             stride: 1,
             random: 1,
@@ -86,14 +87,12 @@ impl Sides {
         }
         self.random = self.random.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
         self.until_sample = 1 + ((u64::from(self.random) * u64::from(2 * self.stride - 1)) >> 32) as u32;
-        let has_side = |link: &Link| link.sides.iter().any(|side| side.stations == stations);
-        let link = match self.links.iter().position(has_side) {
-            Some(at) => &mut self.links[at],
-            None if self.links.len() == MAX_LINKS || !stations.are_two() => return,
-            None => self.links.push_mut(Link::between(stations)),
+        let side = match self.sides.iter().position(|side| side.stations == stations) {
+            Some(at) => &mut self.sides[at],
+            None if self.sides.len() == MAX_SIDES || !stations.are_two() => return,
+            None => self.sides.push_mut(Side::new(stations)),
         };
-        link.idle_reviews = 0;
-        let side = &mut link.sides[usize::from(link.sides[1].stations == stations)];
+        side.idle_reviews = 0;
         side.darkness.handle_frame(time, true, || &side.activity);
         side.activity.handle_packet(&packet, time);
     }
@@ -104,63 +103,72 @@ impl Sides {
         self.has_silent_side
     }
 
-    /// Takes such a frame. It shows that its sender's sides are only drained.
+    /// Takes such a frame. It shows that its side is only drained. A router may send from one address on all its links.
     pub fn handle_other_frame(&mut self, time: CaptureTime, stations: Stations) {
-        for side in self.links.iter_mut().flat_map(|link| link.sides.iter_mut()) {
-            if side.stations.sender() == stations.sender() && side.darkness.first_frame.is_some() {
-                side.darkness.handle_frame(time, false, || &side.activity);
-            }
+        if let Some(side) = self.sides.iter_mut().find(|side| side.stations == stations) {
+            side.idle_reviews = 0;
+            side.darkness.handle_frame(time, false, || &side.activity);
         }
     }
 
-    /// Call it at the first frame of each window.
-    pub fn review(&mut self, now: CaptureTime) {
-        let has_samples = std::mem::take(&mut self.samples) > 0;
-        self.links.iter_mut().for_each(|link| link.idle_reviews += u32::from(has_samples));
-        self.links.retain(|link| link.idle_reviews < IDLE_REVIEWS);
+    /// Call it at the first frame of each window. A tap `is_symmetric` if it shows most connections both ways. Two
+    /// stations that stop together then leave no connection without a direction.
+    pub fn review(&mut self, now: CaptureTime, is_symmetric: bool) {
+        let (has_samples, has_room) = (std::mem::take(&mut self.samples) > 0, self.sides.len() < MAX_SIDES);
+        self.sides.iter_mut().for_each(|side| side.idle_reviews += u32::from(has_samples));
+        self.sides.retain(|side| side.idle_reviews < IDLE_REVIEWS || (has_room && side.lost_since.is_some()));
         (self.has_silent_side, self.wanted_samples) = (false, SAMPLES);
-        for link in &mut self.links {
-            for at in 0..2 {
-                let is_other_busy = link.sides[1 - at].darkness.has_crowd(now);
-                let Side { darkness, activity, lost_since, .. } = &mut link.sides[at];
-                let silence = now.saturating_since(darkness.last_frame);
-                let is_silent = !darkness.has_crowd(now) && darkness.owes(|| activity);
-                self.has_silent_side |= is_silent;
-                if is_silent && (PAUSE..DARK).contains(&silence) {
-                    self.wanted_samples = SEARCHING_SAMPLES;
-                }
-                let is_dark = is_silent && darkness.verdict(now, || activity).is_dark;
-                // Any earlier silence was the whole link's.
-                let start = darkness.last_frame.max(now.saturating_sub(LostDirection::TOLD_WITHIN));
-                let begins = (is_other_busy && silence >= DARK).then_some(start);
-                *lost_since = lost_since.or(begins).filter(|_| is_dark);
+        let is_busy = |side: &Side| side.darkness.has_crowd(now);
+        let is_any_busy = self.sides.iter().any(is_busy);
+        for at in 0..self.sides.len() {
+            // A router that is addressed by a virtual address answers from its own, so a side may have no reverse.
+            let reverse = self.sides.iter().find(|side| side.stations == self.sides[at].stations.reversed());
+            let is_other_busy = reverse.filter(|_| is_symmetric).map_or(is_any_busy, is_busy);
+            let Side { darkness, activity, lost_since, is_whole, is_expected, .. } = &mut self.sides[at];
+            let (silence, has_crowd) = (now.saturating_since(darkness.last_frame), darkness.has_crowd(now));
+            let owes = darkness.owes(|| activity);
+            *is_expected =
+                owes && now.saturating_since(activity.resumption.newest) < LostDirection::TOLD_WITHIN;
+            let is_dark = !has_crowd && darkness.verdict(now, || activity).is_dark;
+            self.has_silent_side |= owes && !has_crowd && !is_dark;
+            if owes && (PAUSE..DARK).contains(&silence) {
+                self.wanted_samples = SEARCHING_SAMPLES;
             }
+            *is_whole = has_crowd || (lost_since.is_some() && !is_dark);
+            let begins = (is_other_busy && silence >= DARK).then(|| start_of_loss(darkness.last_frame, now));
+            *lost_since = lost_since.or(begins).filter(|_| is_dark);
         }
         let stride = std::mem::take(&mut self.packets) / u64::from(self.wanted_samples);
         self.stride = stride.clamp(1, u64::from(u32::MAX / 2)) as u32;
         self.until_sample = self.until_sample.min(2 * self.stride);
     }
 
-    /// Each side, since when it is lost, and whether it is busy at this time.
-    pub fn all(&self, now: CaptureTime) -> impl Iterator<Item = (Stations, Option<CaptureTime>, bool)> {
-        let sides = self.links.iter().flat_map(|link| link.sides.iter());
-        sides.map(move |side| (side.stations, side.lost_since, side.darkness.has_crowd(now)))
+    pub fn all(&self) -> &[Side] {
+        &self.sides
     }
 
     /// Takes the lost sides for ones that never were busy.
     pub fn forgive(&mut self) {
-        self.links.retain(|link| link.sides.iter().all(|side| side.lost_since.is_none()));
+        self.sides.retain(|side| side.lost_since.is_none());
     }
 }
 
-impl Link {
-    fn between(stations: Stations) -> Link {
-        let side = |stations| Side {
+/// Of a side that is found lost `now`. Any earlier silence was the whole tap's.
+pub(crate) fn start_of_loss(silent_since: CaptureTime, now: CaptureTime) -> CaptureTime {
+    silent_since.max(now.saturating_sub(LostDirection::TOLD_WITHIN))
+}
+
+impl Side {
+    fn new(stations: Stations) -> Side {
+        let (darkness, activity) = (Darkness::new(), Box::default());
+        Side {
             stations,
-            darkness: Darkness::new(),
-            activity: Activity::default(),
+            darkness,
+            activity,
+            idle_reviews: 0,
             lost_since: None,
-        };
-        Link { sides: Box::new([stations, stations.reversed()].map(side)), idle_reviews: 0 }
+            is_whole: false,
+            is_expected: false,
+        }
     }
 }

@@ -325,8 +325,8 @@ impl Sources {
                     self.both_ways(activity).inherit(percent, began);
                     continue;
                 }
-                TrafficSource::LostPart { part, since } => {
-                    self.lost_parts.inherit(part, since);
+                TrafficSource::LostPart { .. } | TrafficSource::WholePart { .. } => {
+                    self.lost_parts.inherit(source, began);
                     continue;
                 }
                 TrafficSource::Any if sources.len() > 1 => continue,
@@ -345,18 +345,17 @@ impl Sources {
         window: Range<CaptureTime>,
         activity: &mut Activity,
     ) -> Vec<LostDirection> {
-        self.sides.review(window.start);
-        for (stations, lost_since, is_busy) in self.sides.all(window.start) {
-            self.lost_parts.handle_part(stations, lost_since, is_busy);
-        }
-        for (source, other) in &self.others {
-            if let TrafficSource::Mirror { .. } | TrafficSource::Tunnel { .. } | TrafficSource::Interface(_) =
-                source
-            {
-                let lost_since = other.1.both_ways.lost_until(window.end).map(|lost| lost.span.start);
-                self.lost_parts.handle_part(source, lost_since, other.1.both_ways.percent().is_some());
-            }
-        }
+        let is_symmetric = self.both_ways(activity).percent() >= Some(50);
+        self.sides.review(window.start, is_symmetric);
+        let is_mirror = |source: &TrafficSource| {
+            matches!(
+                source,
+                TrafficSource::Mirror { .. } | TrafficSource::Tunnel { .. } | TrafficSource::Interface(_)
+            )
+        };
+        let mirrors = self.others.iter_mut().filter(|(source, _)| is_mirror(source));
+        let mirrors = mirrors.map(|(&source, other)| (source, &mut other.1.both_ways));
+        self.lost_parts.review(window.start, (self.sides.all(), is_symmetric), mirrors);
         let whole = self.both_ways(activity).lost_until(window.end);
         // A part that has gone with the whole tap's direction is no loss of its own.
         let is_own =

@@ -76,7 +76,9 @@ fn the_states_of_earlier_releases_keep_their_layout() {
         // A variant after an enum's last moves no other, and no old snapshot has it.
         let is_old = |line: &String| {
             variants.iter().any(|variant| line.starts_with(variant))
-                && !["variant 9 both_ways", "variant 10 lost_part"].iter().any(|new| line.contains(new))
+                && !["variant 9 both_ways", "variant 10 lost_part", "variant 11 whole_part"]
+                    .iter()
+                    .any(|new| line.contains(new))
         };
         let lines = Vec::from_iter(layout::<StoredState>().into_iter().filter(is_old));
         let digest = crc32fast::hash(lines.concat().as_bytes());

@@ -49,10 +49,6 @@ impl Stations {
         stations
     }
 
-    pub fn sender(&self) -> [u8; 6] {
-        self.0[1]
-    }
-
     pub fn reversed(self) -> Stations {
         Stations([self.0[1], self.0[0]])
     }

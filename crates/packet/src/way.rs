@@ -45,12 +45,17 @@ pub enum TrafficSource {
     BothWays(u8),
     /// One direction of a mirror or a link, by a hash of its name. It has been missing since this time.
     LostPart { part: u64, since: CaptureTime },
+    /// Such a part that is not missing: a busy side of a link, or a mirror that shows so many percent both ways.
+    WholePart { part: u64, both_ways: Option<u8> },
 }
 
 impl TrafficSource {
     /// Whether a single frame can show that it works.
     pub fn has_frames(&self) -> bool {
-        !matches!(self, TrafficSource::BothWays(_) | TrafficSource::LostPart { .. })
+        !matches!(
+            self,
+            TrafficSource::BothWays(_) | TrafficSource::LostPart { .. } | TrafficSource::WholePart { .. }
+        )
     }
 }
 

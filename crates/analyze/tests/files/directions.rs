@@ -408,3 +408,40 @@ fn a_tunnelled_mirror_that_loses_a_side_of_its_link_has_a_gap() {
         [lose(&first, |frame| frame.is_clients).0, first].map(|frames| mirrored(|_| 1, &frames));
     assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
 }
+
+#[test]
+fn a_side_is_watched_although_its_router_is_addressed_by_a_virtual_address() {
+    let [.., frames] = heavier_loads();
+    let [mut first, second] = asymmetric(&frames);
+    first.iter_mut().filter(|frame| frame.is_clients).for_each(|frame| frame.data[2] = 0x5e);
+    for is_clients in [false, true] {
+        let (kept, mut moved) = lose(&first, |frame| frame.is_clients == is_clients);
+        assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
+        // Another router takes over.
+        moved.iter_mut().for_each(|frame| frame.data[11] = 9);
+        assert!(!has_gap(&run(&[&sorted(&[&kept, &moved]), &second])));
+    }
+}
+
+#[test]
+fn a_routers_control_frames_on_another_link_hide_no_lost_side() {
+    let [.., frames] = heavier_loads();
+    let [first, second] = asymmetric(&frames);
+    let (kept, lost) = lose(&first, |frame| frame.is_clients);
+    let mut bfd = lost[0].clone();
+    (bfd.data[5], bfd.data[23], bfd.data[36], bfd.data[37]) = (9, 17, 0x0e, 0xc8);
+    let bfd = Vec::from_iter((0..80).map(|at| Frame { time_us: START_US + at * SECOND, ..bfd.clone() }));
+    assert_loss_is_marked(&[&sorted(&[&kept, &bfd]), &second], &[&first, &second]);
+}
+
+#[test]
+fn a_link_that_vanishes_from_a_port_with_asymmetric_routes_is_a_gap_unless_it_shows_elsewhere() {
+    let [.., frames] = heavier_loads();
+    let [first, second] = asymmetric(&frames);
+    let (one, other): (Vec<_>, Vec<_>) = first.into_iter().partition(|frame| client_port(frame) % 4 < 2);
+    let other = on_link(3, &other, |frame| frame.is_clients);
+    let (kept, moved) = lose(&other, |_| true);
+    let kept = sorted(&[&one, &kept]);
+    assert_loss_is_marked(&[&kept, &second], &[&sorted(&[&one, &other]), &second]);
+    assert!(!has_gap(&run(&[&kept, &second, &moved])));
+}

@@ -1,5 +1,6 @@
 //! The same holds if the tap gets a new agent, which knows only what the cluster has noted.
 
+use crosstap_packet::TrafficSource;
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::messages::{BusySources, Hello, NodeAddress, ShardAck, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
@@ -162,37 +163,85 @@ fn a_switchs_own_frames_hide_no_dead_mirror_whose_tunnel_ends_at_the_host() {
 fn a_tap_that_an_earlier_release_left_dark_stays_so_until_it_shows_tcp() {
     let case =
         Case { mirror: ("ERSPAN II", ERSPAN_II, 1), background: Background::Arp, input: Input::Interface };
-    let busy =
-        BusySources { sources: [crosstap_packet::TrafficSource::Any].into(), ..BusySources::default() };
+    let busy = BusySources { sources: [TrafficSource::Any].into(), ..BusySources::default() };
     let (gaps, ..) = run_agent(case, &case.capture(Fault::Absent, &(0..9000)), 0..END_MS, busy);
     case.assert_gaps(&gaps, &(0..9000), "an upgrade");
+}
+
+/// A link with asymmetric routes, one side of which is lost in this time.
+fn two_sides(case: Case, lost_ms: &Range<u64>) -> Vec<Captured> {
+    let mut frames = case.capture(Fault::Absent, &(0..0));
+    frames.iter_mut().for_each(|frame| frame.data[5] = 9);
+    let mut back = case.capture_of(|_, number| segment(9, 100 + (number % 23) as u8), Fault::Absent, lost_ms);
+    back.iter_mut().for_each(|frame| frame.data[5] = ROUTER);
+    frames.extend(back);
+    frames.retain(|frame| frame.data[23] == TCP);
+    frames.sort_by_key(|frame| frame.ms);
+    frames
+}
+
+fn last_lost_direction(batches: Vec<Batch>) -> Option<Range<CaptureTime>> {
+    batches.into_iter().flat_map(|batch| batch.lost_directions).last().map(|lost| lost.span)
 }
 
 #[test]
 fn a_new_agent_goes_on_with_a_lost_side_of_a_link_until_that_is_back() {
     for input in [Input::Pipe, Input::Interface, Input::Stretches] {
         let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input };
-        let mut frames = case.capture(Fault::Absent, &(0..0));
-        frames.iter_mut().for_each(|frame| frame.data[5] = 9);
-        let backwards = case.capture_of(
-            |_, number| segment(9, 100 + (number % 23) as u8),
-            Fault::Absent,
-            &(5000..15_000),
-        );
-        frames.extend(backwards.into_iter().filter(|frame| frame.data[11] == 9).map(|mut frame| {
-            frame.data[5] = ROUTER;
-            frame
-        }));
-        frames.retain(|frame| frame.data[23] == TCP);
-        frames.sort_by_key(|frame| frame.ms);
+        let frames = two_sides(case, &(5000..15_000));
         let (_, busy, earlier) = run_agent(case, &frames, 0..10_000, BusySources::default());
         let (_, busy, later) = run_agent(case, &frames, 10_000..END_MS, busy);
-        let lost = |batches: Vec<Batch>| {
-            batches.into_iter().flat_map(|batch| batch.lost_directions).last().unwrap().span
-        };
-        let (earlier, later) = (lost(earlier), lost(later));
+        let [earlier, later] = [earlier, later].map(|batches| last_lost_direction(batches).unwrap());
         assert!((at(4800)..at(5000)).contains(&earlier.start) && later.start == earlier.start, "{input:?}");
         assert!((at(15_000)..at(18_500)).contains(&later.end), "{input:?}: {later:?}");
-        assert!(busy.sources.iter().all(crosstap_packet::TrafficSource::has_frames));
+        assert!(!busy.sources.iter().any(|source| matches!(source, TrafficSource::LostPart { .. })));
+    }
+}
+
+#[test]
+fn a_new_agent_finds_a_side_that_was_lost_just_before_it_began() {
+    for (lost_ms, expected) in
+        [(9000..END_MS, Some(at(10_000))), (10_000..END_MS, Some(at(10_000))), (0..0, None)]
+    {
+        let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
+        let frames = two_sides(case, &lost_ms);
+        let (_, busy, _) = run_agent(case, &frames, 0..10_000, BusySources::default());
+        let (.., later) = run_agent(case, &frames, 10_000..END_MS, busy);
+        assert_eq!(last_lost_direction(later).map(|span| span.start), expected);
+    }
+}
+
+#[test]
+fn a_new_agent_does_not_expect_a_side_that_is_drained() {
+    let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
+    let (mut frames, mut bfd) = (two_sides(case, &(5000..END_MS)), datagram(9, 3784));
+    bfd[5] = ROUTER;
+    let hello = |ms| Captured { ms, link_type: link_type::ETHERNET, data: bfd.clone(), is_hosts: false };
+    frames.extend((1..END_MS).step_by(300).map(hello));
+    frames.sort_by_key(|frame| frame.ms);
+    let (_, busy, earlier) = run_agent(case, &frames, 0..12_000, BusySources::default());
+    let (.., later) = run_agent(case, &frames, 12_000..END_MS, busy);
+    assert_eq!([earlier, later].map(last_lost_direction), [None, None]);
+}
+
+#[test]
+fn a_new_agent_finds_a_direction_that_one_of_its_mirrors_lost_just_before_it_began() {
+    for (lost_ms, is_lost) in [(9000, true), (END_MS, false)] {
+        let case = Case { mirror: MIRRORS[5], background: Background::Nothing, input: Input::Interface };
+        let mut frames = Vec::new();
+        for (ms, sender) in (0..END_MS).step_by(20).flat_map(|ms| [(ms, 1), (ms, 2)]) {
+            for (turn, is_clients) in (0..5).flat_map(|turn| [(turn, true), (turn, false)]) {
+                let data =
+                    ERSPAN_I(sender, 0, &of_download(2000 + ms as u16 + u16::from(sender), is_clients, turn));
+                let ms = ms + 50 * u64::from(turn);
+                if is_clients || sender == 1 || ms < lost_ms {
+                    frames.push(Captured { ms, link_type: link_type::ETHERNET, data, is_hosts: false });
+                }
+            }
+        }
+        frames.sort_by_key(|frame| frame.ms);
+        let (_, busy, _) = run_agent(case, &frames, 0..10_000, BusySources::default());
+        let (.., later) = run_agent(case, &frames, 10_000..END_MS - 1000, busy);
+        assert_eq!(last_lost_direction(later).is_some(), is_lost);
     }
 }
