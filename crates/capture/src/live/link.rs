@@ -14,8 +14,6 @@ use super::socket::new_socket;
 /// Without the lists of virtual functions, which are only sent when asked for, a reply has about 2 KiB.
 const REPLY_BYTES: usize = 32 << 10;
 const HEADERS_LEN: usize = size_of::<nlmsghdr>() + size_of::<ifinfomsg>();
-/// The place of `tx_dropped` in a `struct rtnl_link_stats64`.
-const UNSENT: usize = 7;
 const GET_LINK: (u16, c_int) = (libc::RTM_GETLINK, libc::AF_UNSPEC);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -200,31 +198,48 @@ impl Links {
 
     /// How many frames a veth's other end has failed to send.
     pub fn unsent_by_peer(&mut self, link: &InterfaceState) -> io::Result<Option<u64>> {
-        match link.peer {
-            Some(LinkId { namespace: None, index }) => self.unsent(index),
-            Some(peer) => Ok(self.get(peer)?.map(|peer| peer.counters.unsent)),
-            None => Ok(None),
-        }
+        let counters = match link.peer {
+            Some(LinkId { namespace: None, index }) => self.counters(index)?,
+            Some(peer) => self.get(peer)?.map(|peer| peer.counters),
+            None => None,
+        };
+        Ok(counters.map(|counters| counters.unsent))
     }
 
-    /// It costs the kernel far less than a whole description, but does not reach into other namespaces.
-    fn unsent(&mut self, index: c_int) -> io::Result<Option<u64>> {
+    /// `None` if there is no such interface.
+    pub fn get(&mut self, id: LinkId) -> io::Result<Option<InterfaceState>> {
+        if id.namespace.is_some() {
+            self.ask(GET_LINK, 0, id, &[])?;
+            return self.read_one()?.map(|reply| describe(reply, id.namespace)).transpose();
+        }
+        let (Some(link), Some(counters)) = (self.get_uncounted(id.index)?, self.counters(id.index)?) else {
+            return Ok(None);
+        };
+        let carrier_changes = link.counters.carrier_changes;
+        Ok(Some(InterfaceState { counters: Counters { carrier_changes, ..counters }, ..link }))
+    }
+
+    /// It may lack the counters of frames. With them, the kernel would add up all of IPv6's for every CPU.
+    pub fn get_uncounted(&mut self, index: c_int) -> io::Result<Option<InterfaceState>> {
+        let skip = encode(libc::IFLA_EXT_MASK, &libc::RTEXT_FILTER_SKIP_STATS.to_ne_bytes());
+        self.ask(GET_LINK, 0, LinkId::here(index), &skip)?;
+        self.read_one()?.map(|reply| describe(reply, None)).transpose()
+    }
+
+    /// Only those of frames. This request does not reach into other namespaces.
+    fn counters(&mut self, index: c_int) -> io::Result<Option<Counters>> {
         const IFLA_STATS_LINK_64: u16 = 1;
         /// The message's header, and a `struct if_stats_msg`.
         const LEN: usize = size_of::<nlmsghdr>() + 12;
         let mut request = header(libc::RTM_GETSTATS, 0, LEN);
         request.extend([0, index, 1 << (IFLA_STATS_LINK_64 - 1)].into_iter().flat_map(c_int::to_ne_bytes));
         self.socket.write_all(&request)?;
-        let Some(reply) = self.read_one()? else { return Ok(None) };
-        let counters =
-            attribute(reply.get(LEN..).unwrap_or_default(), IFLA_STATS_LINK_64).unwrap_or_default();
-        field(counters, 8 * UNSENT).map(u64::from_ne_bytes).map(Some)
-    }
-
-    /// `None` if there is no such interface.
-    pub fn get(&mut self, id: LinkId) -> io::Result<Option<InterfaceState>> {
-        self.ask(GET_LINK, 0, id, &[])?;
-        self.read_one()?.map(|reply| describe(reply, id.namespace)).transpose()
+        let read = |reply: &[u8]| {
+            frame_counters(
+                attribute(reply.get(LEN..).unwrap_or_default(), IFLA_STATS_LINK_64).unwrap_or_default(),
+            )
+        };
+        self.read_one()?.map(read).transpose()
     }
 
     /// The reply to a question about one interface. `None` if there is no such interface.
@@ -278,7 +293,10 @@ fn describe(message: &[u8], namespace: Option<c_int>) -> io::Result<InterfaceSta
         hardware,
         is_card: hardware != libc::ARPHRD_LOOPBACK && (kind.is_none() || is_bundle),
         is_bundle,
-        counters: counters(rest)?,
+        counters: Counters {
+            carrier_changes: number(libc::IFLA_CARRIER_CHANGES).unwrap_or(0) as u32,
+            ..attribute(rest, libc::IFLA_STATS64).map(frame_counters).transpose()?.unwrap_or_default()
+        },
     })
 }
 
@@ -302,25 +320,18 @@ fn attribute(mut attributes: &[u8], kind: u16) -> Option<&[u8]> {
     }
 }
 
-fn counters(attributes: &[u8]) -> io::Result<Counters> {
+fn frame_counters(stats: &[u8]) -> io::Result<Counters> {
     // Places in `struct rtnl_link_stats64`.
     const ERRORS: usize = 4;
     const DROPPED: usize = 6;
+    const UNSENT: usize = 7;
     /// Wrong lengths, overruns, wrong checksums, framing errors and full FIFOs.
     const KINDS_OF_ERROR: [usize; 5] = [10, 11, 12, 13, 14];
     const MISSED: usize = 15;
 
-    let mut counters = Counters::default();
-    if let Some(value) = attribute(attributes, libc::IFLA_CARRIER_CHANGES) {
-        counters.carrier_changes = u32::from_ne_bytes(field(value, 0)?);
-    }
-    if let Some(value) = attribute(attributes, libc::IFLA_STATS64) {
-        let counter = |place: usize| field(value, 8 * place).map(u64::from_ne_bytes);
-        // Not every driver adds each kind to the total.
-        let by_kind = KINDS_OF_ERROR.into_iter().map(counter).sum::<io::Result<u64>>()?;
-        counters.missed = counter(ERRORS)?.max(by_kind) + counter(MISSED)?;
-        counters.dropped = counter(DROPPED)?;
-        counters.unsent = counter(UNSENT)?;
-    }
-    Ok(counters)
+    let counter = |place: usize| field(stats, 8 * place).map(u64::from_ne_bytes);
+    // Not every driver adds each kind to the total.
+    let by_kind = KINDS_OF_ERROR.into_iter().map(counter).sum::<io::Result<u64>>()?;
+    let missed = counter(ERRORS)?.max(by_kind) + counter(MISSED)?;
+    Ok(Counters { carrier_changes: 0, missed, dropped: counter(DROPPED)?, unsent: counter(UNSENT)? })
 }

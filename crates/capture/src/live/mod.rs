@@ -195,13 +195,11 @@ impl Interface {
             rings.push(ring);
         }
         let slots = rings.iter().map(|ring| ring.slots).sum();
-        let (segment_sizes, program) = SegmentSizes::new(slots, link.hardware, |program| {
-            xdp.iter().for_each(|xdp| xdp.leave_out_received(program))
-        })
-        .map_err(|error| match error.kind() {
-            io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
-            _ => CaptureFault::NoFilter(error),
-        })?;
+        let (segment_sizes, program) =
+            SegmentSizes::new(slots, link.hardware, xdp.is_ok()).map_err(|error| match error.kind() {
+                io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
+                _ => CaptureFault::NoFilter(error),
+            })?;
         let mut is_beside_xdp = false;
         if xdp.is_err() {
             rings[0].socket.set_promiscuous(index)?;

@@ -41,14 +41,10 @@ pub(super) struct SegmentSizes {
 
 impl SegmentSizes {
     /// For rings with so many slots in all. It also returns their filter, for an interface of this `ARPHRD_` type.
-    /// That begins with what `leave_out` adds.
-    pub fn new(
-        slots: usize,
-        hardware: u16,
-        leave_out: impl FnOnce(&mut Program),
-    ) -> io::Result<(SegmentSizes, OwnedFd)> {
+    /// That may keep only what the host sends.
+    pub fn new(slots: usize, hardware: u16, only_sent: bool) -> io::Result<(SegmentSizes, OwnedFd)> {
         let notes = RingBuffer::new(slots)?;
-        let filter = filter(hardware, leave_out, &notes).load_as_socket_filter()?;
+        let filter = filter(hardware, only_sent, &notes).load_as_socket_filter()?;
         Ok((SegmentSizes { notes, sizes: Default::default(), older_until_ns: 0 }, filter))
     }
 
@@ -85,21 +81,19 @@ impl SegmentSizes {
     }
 }
 
-fn filter(hardware: u16, leave_out: impl FnOnce(&mut Program), notes: &RingBuffer) -> Program {
+fn filter(hardware: u16, only_sent: bool, notes: &RingBuffer) -> Program {
     // Places in `struct __sk_buff`.
     const LEN: i16 = 0;
     const GSO_SIZE: i16 = 176;
     let [len, kept, size] = [7, 8, 9].map(Register);
     let number = |number: u32| Number(number as i32);
     let mut program = Program::default();
-    leave_out(program.set(FRAME, In(ARGUMENTS[0])));
-    program.load(BPF_W, len, (FRAME, LEN)).set(kept, number(OTHER_BYTES));
-    if hardware == libc::ARPHRD_LOOPBACK {
-        // It shows each frame leaving and again arriving.
-        program.load(BPF_W, RESULT, (FRAME, PKT_TYPE));
-        program.unless((RESULT, BPF_JNE, Number(libc::PACKET_OUTGOING.into())), |program| {
-            program.exit(Number(0))
-        });
+    program.set(FRAME, In(ARGUMENTS[0])).load(BPF_W, len, (FRAME, LEN)).set(kept, number(OTHER_BYTES));
+    // A loopback interface shows each frame leaving and again arriving.
+    if only_sent || hardware == libc::ARPHRD_LOOPBACK {
+        let is_kept =
+            (RESULT, if only_sent { BPF_JEQ } else { BPF_JNE }, Number(libc::PACKET_OUTGOING.into()));
+        program.load(BPF_W, RESULT, (FRAME, PKT_TYPE)).unless(is_kept, |program| program.exit(Number(0)));
     }
     if matches!(hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK) {
         // A load past a frame's end would drop the frame uncounted. The kernel has already taken off one VLAN tag.

@@ -30,6 +30,13 @@ fn on_both_paths(test: impl Fn(InterfaceOptions)) {
     }
 }
 
+/// The list holds for the whole process.
+pub fn name_tunnel_ends() {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    let ends = ["127.0.0.0/8", "10.9.0.0/24", "fd09::/64"].map(|prefix| prefix.parse().unwrap());
+    ONCE.call_once(|| crosstap_packet::name_tunnel_ends(ends.into()));
+}
+
 /// Links `near` (10.9.0.1, fd09::1) to `far` (10.9.0.2, fd09::2) in a second namespace, and listens there.
 pub fn far_listener(far_setup: &str) -> TcpListener {
     // SAFETY: the call takes no pointers.
@@ -542,8 +549,7 @@ fn merged_datagrams_of_a_named_tunnel_are_a_gap_whatever_the_first_holds() {
     if !enter_namespace() {
         return;
     }
-    // The list holds for the whole process.
-    crosstap_packet::name_tunnel_ends(["0.0.0.0/0", "::/0"].map(|all| all.parse().unwrap()).into());
+    name_tunnel_ends();
     let mut interface = Interface::open("lo", SMALL).unwrap();
     let inner = [0x45, 0, 0, 28, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, 0, 9, 0, 9, 0, 8, 0, 0];
     let datagram = [&[0x30, 0xff, 0, 28, 0, 0, 0, 1][..], &inner].concat();

@@ -12,7 +12,7 @@ use crosstap_packet::{Frame, Parser};
 use crosstap_testkit::{enter_namespace, ip};
 use crosstap_timing::CaptureTime;
 
-use crate::live::{SMALL, XDP, catch_up, frame, now, raw_pair};
+use crate::live::{SMALL, XDP, catch_up, frame, name_tunnel_ends, now, raw_pair};
 
 const HOST: [u8; 6] = [2, 0, 0, 0, 0, 9];
 
@@ -154,12 +154,16 @@ fn the_parser_finds_the_same_in_what_xdp_keeps_of_a_changed_frame_as_in_what_a_p
     }
     let mut wire = raw_pair();
     let mut interface = Interface::open("b", XDP).unwrap();
-    let mut seeds = wrapped_frames(3, 700);
+    let mut seeds = [(3, 700), (3, 0), (0, 0), (3, 1000), (4, 40)]
+        .map(|(options, payload)| wrapped_frames(options, payload))
+        .concat();
     for (is_v6, port) in [(false, 443), (true, 443), (false, 53), (true, 6081)] {
         seeds.extend(
             wrappings(false, &typed_ip(is_v6, 17, &udp(port, &[&[7; 600]]))).iter().map(|it| frame(it, 0)),
         );
     }
+    // It must not change between two readings of a frame.
+    name_tunnel_ends();
     let mut state = 1u64;
     let mut below = |end: usize| {
         state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -170,7 +174,7 @@ fn the_parser_finds_the_same_in_what_xdp_keeps_of_a_changed_frame_as_in_what_a_p
         let sent = Vec::from_iter(seeds.iter().cycle().take(20_000).map(|seed| {
             let mut frame = seed.clone();
             for _ in 0..below(4) {
-                frame[12 + below(160)] =
+                frame[12 + below(160.min(seed.len() - 12))] =
                     if below(2) == 0 { NOTABLE[below(NOTABLE.len())] } else { below(256) as u8 };
             }
             frame.truncate(if below(8) == 0 { 22 + below(250) } else { usize::MAX });
@@ -180,10 +184,11 @@ fn the_parser_finds_the_same_in_what_xdp_keeps_of_a_changed_frame_as_in_what_a_p
         let found = read_all(&mut interface);
         assert_eq!(found.len(), sent.len());
         for (sent, (time, wire_len, kept)) in sent.iter().zip(found) {
-            let parse = |data| Parser::default().parse(&Frame { time, link_type: 1, wire_len, data });
-            let outcome = parse(&kept);
+            let parse =
+                |data, wire_len| Parser::default().parse(&Frame { time, link_type: 1, wire_len, data });
+            let outcome = parse(&kept, wire_len);
             assert!(sent.starts_with(&kept) && wire_len as usize == sent.len());
-            assert_eq!(outcome, parse(&sent[..sent.len().min(512)]), "{kept:02x?}");
+            assert_eq!(outcome, parse(&sent[..sent.len().min(512)], sent.len() as u32), "{kept:02x?}");
             parsed += u32::from(outcome.is_ok());
         }
     }
@@ -290,10 +295,11 @@ fn other_hosts_frames_pass_for_as_long_as_something_else_wants_them() {
 }
 
 #[test]
-fn a_mirrors_tunnel_ends_in_xdp_unless_the_host_listens_for_it_or_is_not_its_end() {
+fn a_mirrors_tunnel_ends_in_xdp_unless_the_host_listens_for_it_or_its_ends_are_not_named() {
     if !can_count_verdicts() {
         return;
     }
+    name_tunnel_ends();
     let mut wire = raw_pair();
     let mut interface = Interface::open("b", XDP).unwrap();
     ip("link set dev b address 02:00:00:00:00:09");
@@ -306,7 +312,11 @@ fn a_mirrors_tunnel_ends_in_xdp_unless_the_host_listens_for_it_or_is_not_its_end
         let (plain, vxlan, erspan, gtp_u) = (&to_host[0], &to_host[3], &to_host[5], &to_host[9]);
         wait_for_verdict(&mut wire, vxlan, false);
         ip(&format!("addr add dev b {address}"));
-        for (frame, is_ended) in [(vxlan, true), (erspan, true), (plain, false), (gtp_u, false)] {
+        let mut strangers = vxlan.clone();
+        strangers[if is_v6 { 23 } else { 27 }] = 8;
+        for (frame, is_ended) in
+            [(vxlan, true), (erspan, true), (plain, false), (gtp_u, false), (&strangers, false)]
+        {
             wait_for_verdict(&mut wire, frame, is_ended);
         }
         let (listener, before) = (UdpSocket::bind(socket).unwrap(), ended_in_xdp());
@@ -368,26 +378,39 @@ fn auto_takes_xdp_only_on_a_dedicated_port_where_it_harms_no_other_capture() {
 
 #[test]
 fn frames_that_tc_puts_into_the_port_behind_xdp_are_a_gap_until_the_rings_take_over() {
-    if !enter_namespace() || crosstap_testkit::find_program("tc").is_none() {
-        return;
+    for is_shared in [false, true] {
+        if !enter_namespace() || crosstap_testkit::find_program("tc").is_none() {
+            return;
+        }
+        let mut wire = raw_pair();
+        ip("link add name c type veth peer name d; link set dev c addrgenmode none");
+        ip("link set dev d addrgenmode none; link set dev c up; link set dev d up");
+        output("tc", "qdisc add dev b clsact");
+        output(
+            "tc",
+            "filter add dev b ingress prio 1 protocol ip u32 match u32 0 0 action mirred ingress mirror dev d",
+        );
+        output(
+            "tc",
+            "filter add dev b ingress prio 2 protocol ipv6 u32 match u32 0 0 action mirred egress mirror dev c",
+        );
+        if is_shared {
+            output("tc", "qdisc add dev d clsact");
+        }
+        let mut interface = Interface::open("d", XDP).unwrap();
+        thread::sleep(Duration::from_millis(1100));
+        // IPv6 comes through the veth, and IPv4 does not.
+        let mut send = |interface: &mut Interface, is_v6| {
+            (0..10).for_each(|_| wire.write_all(&frame(&typed_ip(is_v6, 6, &tcp(0, 0)), 0)).unwrap());
+            let (sent, seen) = (now(), catch_up(interface).unwrap());
+            (seen.frames, seen.dropped, seen.gap_until >= sent, interface.needs_rings())
+        };
+        assert_eq!((send(&mut interface, true), interface.is_shared()), ((10, 0, false, false), is_shared));
+        assert_eq!(send(&mut interface, false), (0, 10, true, true));
+        interface = interface.reopen().unwrap();
+        assert_eq!(send(&mut interface, false), (10, 0, false, false));
+        assert!(matches!(interface.why_no_xdp(), Some(NoXdp::Bypassed)));
     }
-    let mut wire = raw_pair();
-    ip(
-        "link add name c type veth peer name d; link set dev c addrgenmode none; link set dev d addrgenmode none",
-    );
-    ip("link set dev c up; link set dev d up");
-    output("tc", "qdisc add dev b clsact");
-    output("tc", "filter add dev b ingress protocol ip u32 match u32 0 0 action mirred ingress mirror dev d");
-    let mut interface = Interface::open("d", XDP).unwrap();
-    let mut send = |interface: &mut Interface| {
-        (0..10).for_each(|_| wire.write_all(&frame(&typed_ip(false, 6, &tcp(0, 0)), 0)).unwrap());
-        let (sent, seen) = (now(), catch_up(interface).unwrap());
-        (seen.frames, seen.dropped, seen.gap_until >= sent, interface.needs_rings())
-    };
-    assert_eq!(send(&mut interface), (0, 10, true, true));
-    interface = interface.reopen().unwrap();
-    assert_eq!(send(&mut interface), (10, 0, false, false));
-    assert!(matches!(interface.why_no_xdp(), Some(NoXdp::Bypassed)));
 }
 
 #[test]

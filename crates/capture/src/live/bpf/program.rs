@@ -168,9 +168,9 @@ impl Program {
         }
     }
 
-    /// Adds to a word that other CPUs add to as well.
-    pub fn add_atomically(&mut self, (base, offset): (Register, i16), from: Register) -> &mut Program {
-        self.add_whole(BPF_STX | BPF_DW | BPF_ATOMIC, base, from, offset, BPF_ADD as i32)
+    /// Adds to a word that only this CPU writes, and publishes it. It spoils [`RESULT`].
+    pub fn count(&mut self, place: (Register, i16), more: Operand) -> &mut Program {
+        self.load(BPF_DW, RESULT, place).compute(BPF_ADD, RESULT, more).publish(place, RESULT)
     }
 
     pub fn labels<const N: usize>(&mut self) -> [Label; N] {

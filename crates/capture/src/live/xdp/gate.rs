@@ -5,9 +5,9 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use crosstap_packet::UdpTunnel;
 use libc::{
@@ -22,9 +22,11 @@ use crate::live::bpf::{
 };
 use crate::live::mapping::Mapping;
 
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 /// So many agents can capture one port.
 pub const SEATS: u32 = 4;
+/// For how long at a time the gate is told to drop.
+pub const LEASE: Duration = Duration::from_secs(2);
 
 // Places on the board.
 const ADDRESS: i16 = 0;
@@ -32,16 +34,13 @@ const DROP_UNTIL: i16 = 8;
 const ENDS_ERSPAN: i16 = 16;
 /// A bit for each seat that may have a recorder.
 const SEATED: i16 = 24;
-/// So many IP addresses of each version are known. Tunnels to others pass.
-const ADDRESSES: i16 = 4;
-const V4_ADDRESSES: i16 = 32;
-/// From this time until `DROP_UNTIL`, no frame of another host is on its way from the gate to the stack.
-const CLEAR_FROM: i16 = 48;
-/// The port's address as a number.
-const ADDRESS_NUMBER: i16 = 56;
-const V6_ADDRESSES: i16 = 64;
+/// So many of the host's addresses, and of the tunnel ends' prefixes, are known of each IP version. Other tunnels pass.
+const ADDRESSES: i16 = 8;
+/// By IP version: the addresses, and the prefixes, each of which is an address and then its mask.
+const HOSTS: [i16; 2] = [32, 64];
+const ENDS: [i16; 2] = [192, 256];
 /// A byte for each UDP port, which is set if mirrors may be sent there.
-const MIRROR_PORTS: i16 = 128;
+const MIRROR_PORTS: i16 = 512;
 const DESKS: usize = MIRROR_PORTS as usize + (1 << 16);
 
 /// What belongs to one CPU lies this far from the next one's, since processors fetch cache lines in pairs.
@@ -53,6 +52,9 @@ pub const STAMP: i16 = 8;
 pub const NOTES: i16 = 16;
 /// The hash for which a socket is being looked for.
 const ASKED: i16 = 24;
+/// How many frames the gate has passed, and how many have reached the stack.
+const PASSED: i16 = 32;
+const ARRIVED: i16 = 40;
 /// Eight hashes for which there was none.
 const SILENCES: i16 = 64;
 
@@ -110,22 +112,36 @@ impl Board {
         }
     }
 
-    /// Says which frames are the host's. ERSPAN to its addresses is a mirror's, unless it `takes_erspan` itself.
+    /// Says which frames are the host's. ERSPAN between this process's tunnel ends is a mirror's, unless the host
+    /// `takes_erspan` itself.
     pub fn set_host(&self, [a, b, c, d, e, f]: [u8; 6], addresses: &[IpAddr], takes_erspan: bool) {
         self.set(ADDRESS, u64::from_ne_bytes([a, b, c, d, e, f, 0, 0]));
-        self.set(ADDRESS_NUMBER, u64::from_be_bytes([0, 0, a, b, c, d, e, f]));
         self.set(ENDS_ERSPAN, takes_erspan.into());
-        let (mut v4, mut v6) = (Vec::new(), Vec::new());
+        let ends = crosstap_packet::tunnel_ends().unwrap_or_default();
+        let hosts = addresses.iter().copied().filter(|address| ends.iter().any(|end| end.contains(address)));
+        // The unused prefixes hold no address.
+        self.set_addresses(ENDS, [0xff, 0], ends.iter().flat_map(|end| [end.network(), end.netmask()]));
+        self.set_addresses(HOSTS, [0], hosts);
+    }
+
+    /// Fills both versions' tables, whose rows have `N` addresses. The rest gets rows of these `spare` bytes.
+    fn set_addresses<const N: usize>(
+        &self,
+        starts: [i16; 2],
+        spare: [u8; N],
+        addresses: impl Iterator<Item = IpAddr>,
+    ) {
+        let mut tables = [Vec::new(), Vec::new()];
         for address in addresses {
             match address {
-                IpAddr::V4(address) => v4.extend(address.octets()),
-                IpAddr::V6(address) => v6.extend(address.octets()),
+                IpAddr::V4(address) => tables[0].extend(address.octets()),
+                IpAddr::V6(address) => tables[1].extend(address.octets()),
             }
         }
-        for (start, mut bytes, each) in [(V4_ADDRESSES, v4, 4), (V6_ADDRESSES, v6, 16)] {
-            bytes.resize(each * ADDRESSES as usize, 0);
-            let words = bytes.as_chunks().0.iter().map(|&word| u64::from_ne_bytes(word));
-            (start..).step_by(8).zip(words).for_each(|(at, word)| self.set(at, word));
+        for ((start, mut bytes), each) in starts.into_iter().zip(tables).zip([4, 16]) {
+            bytes.extend(spare.repeat(ADDRESSES as usize).into_iter().flat_map(|byte| vec![byte; each]));
+            let words = bytes[..each * N * ADDRESSES as usize].as_chunks().0.iter();
+            (start..).step_by(8).zip(words).for_each(|(at, &word)| self.set(at, u64::from_ne_bytes(word)));
         }
     }
 
@@ -141,48 +157,43 @@ impl Board {
         }
     }
 
-    /// Frames that are not the host's end at the gate during this time, by the stamps' clock. Later ones pass.
-    pub fn drop_during(&self, time_ns: Range<u64>) {
-        /// Longer than a frame takes up the stack.
-        const CLEARING_NS: u64 = 1_000_000_000;
-        // Zero until the first time, before which no socket of an agent's is looking.
-        let until_ns = self.memory.word(DROP_UNTIL as usize).load(Ordering::Acquire);
-        if (1..time_ns.start).contains(&until_ns) {
-            self.set(CLEAR_FROM, time_ns.start + CLEARING_NS);
-        }
-        self.set(DROP_UNTIL, time_ns.end);
+    /// Frames that are not the host's end at the gate until this time, by the stamps' clock. Later ones pass.
+    pub fn drop_until(&self, time_ns: u64) {
+        self.set(DROP_UNTIL, time_ns);
     }
 
-    pub fn stop_dropping(&self) {
-        self.set(DROP_UNTIL, 1);
-    }
-
-    /// Ends a socket's filter for each received frame, since the recorders have those. But one that the gate would have
-    /// dropped cannot have come through it, and is counted at this place in a map.
-    pub fn leave_out_received(&self, program: &mut Program, (map, at): (&Map, usize)) {
-        let ([word, other, ..], [number, board]) = (ARGUMENTS, [7, 8].map(Register));
-        let [sent, done] = program.labels();
+    /// The filter of a packet socket that keeps nothing, and counts the frames that reach the port's stack.
+    pub fn tally(&self) -> Program {
+        /// In a `struct __sk_buff`: how many frames GRO has merged, or zero.
+        const GSO_SEGS: i16 = 164;
+        let ([frames, ..], mut program) = (ARGUMENTS, Program::default());
+        program.set(FRAME, In(ARGUMENTS[0])).load(BPF_W, RESULT, (FRAME, PKT_TYPE));
+        program.unless((RESULT, BPF_JEQ, Number(libc::PACKET_OUTGOING.into())), |program| {
+            self.find_desk(program);
+            program.load(BPF_W, frames, (FRAME, GSO_SEGS));
+            program.unless((frames, BPF_JNE, Number(0)), |program| program.set(frames, Number(1)));
+            program.count((DESK, ARRIVED), In(frames))
+        });
+        program.exit(Number(0));
         program
-            .load(BPF_W, word, (FRAME, PKT_TYPE))
-            .jump_if((word, BPF_JEQ, Number(libc::PACKET_OUTGOING.into())), sent);
-        program.jump_if((word, BPF_JNE, Number(libc::PACKET_OTHERHOST.into())), done);
-        program.set_address(board, &self.map, 0).call(helper::KTIME_GET_NS);
-        for (at, test) in [(DROP_UNTIL, BPF_JGT), (CLEAR_FROM, BPF_JLT)] {
-            program.load(BPF_DW, word, (board, at)).jump_if((RESULT, test, In(word)), done);
-        }
-        // The port's address may just have changed.
-        program.load_from_frame(BPF_H, 0).set(number, In(RESULT)).compute(BPF_LSH, number, Number(32));
-        program.load_from_frame(BPF_W, 2).compute(BPF_OR, number, In(RESULT));
-        program.load(BPF_DW, word, (board, ADDRESS_NUMBER)).jump_if((word, BPF_JEQ, In(number)), done);
-        program.set_address(word, map, at).set(other, Number(1)).add_atomically((word, 0), other);
-        program.place(done).exit(Number(0)).place(sent);
+    }
+
+    /// How many more frames have reached the stack than the gate has passed. Those cannot have come through it.
+    pub fn bypassed(&self) -> u64 {
+        // A frame is counted as passed before it arrives.
+        let [arrived, passed]: [u64; 2] =
+            [ARRIVED, PASSED].map(|at| (0..self.cpus).map(|cpu| self.read_desk(cpu, at)).sum());
+        arrived.saturating_sub(passed)
+    }
+
+    fn read_desk(&self, cpu: usize, at: i16) -> u64 {
+        self.memory.word(DESKS + cpu * CPU_BYTES + at as usize).load(Ordering::Acquire)
     }
 
     /// If a CPU is at work on a frame, a time that is no later than that frame's stamp. Otherwise it has recorded or
     /// counted all that it has stamped: it says that it is busy before it reads the clock.
     pub fn busy_since(&self, cpu: usize) -> Option<u64> {
-        let read = |at: i16| self.memory.word(DESKS + cpu * CPU_BYTES + at as usize).load(Ordering::Acquire);
-        (read(BUSY) != 0).then(|| read(STAMP))
+        (self.read_desk(cpu, BUSY) != 0).then(|| self.read_desk(cpu, STAMP))
     }
 
     /// Points [`DESK`] to this CPU's, and leaves in [`RESULT`] how far that is from the first.
@@ -227,7 +238,7 @@ impl Board {
         program.set(notes, Number(PASSES.into())).set_address(board, &self.map, 0);
         load_bounds(&mut program, [data, end]).jump_if_short([data, end], 14, decided);
         program.load(BPF_B, word, (data, 0)).jump_if((word, BPF_JSET, Number(1)), decided);
-        jump_if_equal(&mut program, (data, 0), (board, ADDRESS), &[BPF_W, BPF_H], hosts);
+        jump_if_equal(&mut program, [(data, 0), (board, ADDRESS)], (&[BPF_W, BPF_H], None), hosts);
         program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
         program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(0))).jump(decided);
 
@@ -236,30 +247,35 @@ impl Board {
         program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
         program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(IS_HOSTS.into())));
 
-        self.hand_on(program.place(decided).store(BPF_H, (DESK, NOTES), In(notes)), 0);
+        program.place(decided).set(word, In(notes)).compute(BPF_AND, word, Number(PASSES.into()));
+        program.unless((word, BPF_JEQ, Number(0)), |program| program.count((DESK, PASSED), Number(1)));
+        self.hand_on(program.store(BPF_H, (DESK, NOTES), In(notes)), 0);
         program
     }
 }
 
-/// Compares the bytes at two places, in pieces of these widths.
+/// Compares the bytes at two places, in pieces of these widths. A mask for the first may lie so far behind the second.
 fn jump_if_equal(
     program: &mut Program,
-    a: (Register, i16),
-    b: (Register, i16),
-    widths: &[u32],
+    [a, b]: [(Register, i16); 2],
+    (widths, mask): (&[u32], Option<i16>),
     label: Label,
 ) {
     let ([_, _, word, other, differing], mut at) = (ARGUMENTS, 0);
     program.set(differing, Number(0));
     for &width in widths {
-        program.load(width, word, (a.0, a.1 + at)).load(width, other, (b.0, b.1 + at));
+        program.load(width, word, (a.0, a.1 + at));
+        if let Some(mask) = mask {
+            program.load(width, other, (b.0, b.1 + mask + at)).compute(BPF_AND, word, In(other));
+        }
+        program.load(width, other, (b.0, b.1 + at));
         program.compute(BPF_XOR, word, In(other)).compute(BPF_OR, differing, In(word));
         at += if width == BPF_DW { 8 } else { 4 };
     }
     program.jump_if((differing, BPF_JEQ, Number(0)), label);
 }
 
-/// Goes on only for a mirror's tunnel that ends at one of the host's addresses, where nothing listens for it.
+/// Goes on only for a mirror's tunnel from a named end to the host, where nothing listens for it.
 fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: Register, other: Label) {
     const THIS_NAMESPACE: i32 = -1;
     let [first, second, word, fourth, fifth] = ARGUMENTS;
@@ -270,11 +286,11 @@ fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: 
             program.compute(BPF_ADD, data, Number(4))
         });
     for is_v6 in [false, true] {
-        let (ether_type, protocol_at, addresses_at, known, widths) = match is_v6 {
-            false => (libc::ETH_P_IP, 23, 26, V4_ADDRESSES, &[BPF_W][..]),
-            true => (libc::ETH_P_IPV6, 20, 22, V6_ADDRESSES, &[BPF_DW; 2][..]),
+        let (ether_type, protocol_at, addresses_at, widths) = match is_v6 {
+            false => (libc::ETH_P_IP, 23, 26, &[BPF_W][..]),
+            true => (libc::ETH_P_IPV6, 20, 22, &[BPF_DW; 2][..]),
         };
-        let (each, [next_version, local, udp]) = (if is_v6 { 16 } else { 4 }, program.labels());
+        let (each, [next_version, udp]) = (if is_v6 { 16 } else { 4 }, program.labels());
         let payload = addresses_at + 2 * each;
         program.jump_if_short([data, end], (payload + 4).into(), other);
         program.load(BPF_H, word, (data, 12)).jump_if((word, BPF_JNE, be16(ether_type as u16)), next_version);
@@ -282,16 +298,15 @@ fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: 
             program.load(BPF_B, word, (data, 14)).jump_if((word, BPF_JNE, Number(0x45)), other);
             program.load(BPF_H, word, (data, 20)).jump_if((word, BPF_JSET, be16(FRAGMENT_BITS)), other);
         }
-        for number in 0..ADDRESSES {
-            jump_if_equal(
-                program,
-                (data, addresses_at + each),
-                (board, known + number * each),
-                widths,
-                local,
-            );
+        // The destination is one of the host's addresses, and the source within one of the ends.
+        for (at, table, row, mask) in [(each, HOSTS, each, None), (0, ENDS, 2 * each, Some(each))] {
+            let [found] = program.labels();
+            for known in (0..ADDRESSES).map(|number| table[usize::from(is_v6)] + number * row) {
+                jump_if_equal(program, [(data, addresses_at + at), (board, known)], (widths, mask), found);
+            }
+            program.jump(other).place(found);
         }
-        program.jump(other).place(local).load(BPF_B, word, (data, protocol_at));
+        program.load(BPF_B, word, (data, protocol_at));
         program.jump_if((word, BPF_JEQ, Number(libc::IPPROTO_UDP)), udp);
         program.jump_if((word, BPF_JNE, Number(libc::IPPROTO_GRE)), other);
         program.load(BPF_DW, word, (board, ENDS_ERSPAN)).jump_if((word, BPF_JNE, Number(0)), other);

@@ -8,18 +8,17 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use libc::c_int;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::gate::LEASE;
 use super::port::Port;
 use super::seat::Seat;
 use crate::live::clock::stamp_clock_ns;
 use crate::live::host_addresses::ip_addresses_behind;
-use crate::live::link::{LinkChanges, LinkId, Links};
+use crate::live::link::{LinkChanges, Links};
 
-pub const LEASE: Duration = Duration::from_secs(2);
 /// It also wakes at each change of an interface or an address.
 const TURN: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000_000 };
 
@@ -92,7 +91,7 @@ impl Watch {
 
     fn look(&self, links: &mut Links, has_changed: bool) -> io::Result<()> {
         let (board, looked_ns) = (&self.port.board, stamp_clock_ns());
-        let Some(link) = links.get(LinkId::here(self.index))? else { return Ok(()) };
+        let Some(link) = links.get_uncounted(self.index)? else { return Ok(()) };
         if has_changed {
             self.has_filters.store(links.has_ingress_qdisc(self.index)?, Ordering::Relaxed);
         }
@@ -102,13 +101,13 @@ impl Watch {
             || link.has_master
             || links.has_further_addresses(self.index)?;
         if is_shared {
-            board.stop_dropping();
+            board.drop_until(0);
         }
         if has_changed {
             board.set_host(link.address, &ip_addresses_behind(link.address)?, links.has_erspan()?);
         }
         if !is_shared {
-            board.drop_during(stamp_clock_ns()..looked_ns + LEASE.as_nanos() as u64);
+            board.drop_until(looked_ns + LEASE.as_nanos() as u64);
         }
         self.is_shared.store(is_shared, Ordering::Relaxed);
         Ok(())

@@ -49,8 +49,6 @@ pub mod state {
     pub const USED: i16 = 26;
     pub const WIRE_LEN: i16 = 32;
     pub const KEPT: i16 = 36;
-    /// In the first state only: how many frames have reached the port behind the gate, on any CPU.
-    pub const BYPASSED: i16 = 64;
 }
 
 pub struct Pool {
@@ -59,7 +57,7 @@ pub struct Pool {
     /// The numbers of the chunks that are in no lane.
     pub free: Map,
     pub states: Map,
-    pub state_memory: Mapping,
+    state_memory: Mapping,
 }
 
 impl Pool {

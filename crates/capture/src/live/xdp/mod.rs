@@ -11,19 +11,18 @@ mod seat;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use libc::c_int;
 
+pub(super) use self::gate::LEASE;
 use self::gate::SEATS;
 use self::keeper::Keeper;
-pub(super) use self::keeper::LEASE;
 pub(super) use self::lane::Lane;
-use self::lane::{Pool, state};
+use self::lane::Pool;
 pub(super) use self::port::Port;
 use self::seat::Seat;
 pub(super) use self::seat::is_any_taken as has_agents;
-use super::bpf::Program;
 use super::clock::clock_offset_ns;
 use super::mapping::Mapping;
 
@@ -34,9 +33,10 @@ pub(super) struct Xdp {
     pub memory: Arc<Mapping>,
     /// One for each CPU.
     pub lanes: Vec<Lane>,
-    pool: Arc<Pool>,
     offset_ns: u64,
     bypassed: u64,
+    is_bypassed: bool,
+    began: Instant,
 }
 
 impl Xdp {
@@ -52,9 +52,10 @@ impl Xdp {
             keeper: Keeper::start(&port, seat, index)?,
             memory: Arc::clone(&pool.memory),
             lanes: (0..port.cpus).map(|cpu| Lane::new(&pool, cpu)).collect(),
+            bypassed: port.board.bypassed(),
+            is_bypassed: false,
+            began: Instant::now(),
             port,
-            pool,
-            bypassed: 0,
             offset_ns: clock_offset_ns(),
         })
     }
@@ -65,18 +66,16 @@ impl Xdp {
         let before_ns = std::mem::replace(&mut self.offset_ns, clock_offset_ns());
         let dropped: u64 =
             self.lanes.iter_mut().map(|lane| lane.look(&self.port.board, now_ns, self.offset_ns)).sum();
-        let bypassed = self.pool.state_memory.word(state::BYPASSED as usize).load(Ordering::Acquire);
-        (dropped + bypassed - std::mem::replace(&mut self.bypassed, bypassed), before_ns != self.offset_ns)
+        let bypassed = self.port.board.bypassed().saturating_sub(self.bypassed);
+        self.bypassed += bypassed;
+        // The first may only have been on their way when the gate came.
+        self.is_bypassed |= bypassed > 0 && self.began.elapsed() > Duration::from_secs(1);
+        (dropped + bypassed, before_ns != self.offset_ns)
     }
 
-    /// Begins the filter of the ring for what the host sends.
-    pub fn leave_out_received(&self, program: &mut Program) {
-        self.port.board.leave_out_received(program, (&self.pool.states, state::BYPASSED as usize));
-    }
-
-    /// Whether that filter has met frames that did not come through the gate.
+    /// Whether frames reach the port behind the gate.
     pub fn is_bypassed(&self) -> bool {
-        self.bypassed > 0
+        self.is_bypassed
     }
 
     /// Whether all frames also go up the host's stack, since something else wants them.

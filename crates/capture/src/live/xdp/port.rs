@@ -5,16 +5,17 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use libc::c_int;
 
-use super::gate::Board;
+use super::gate::{Board, LEASE};
 use super::seat::{self, SHARED};
 use crate::live::bpf::{self, Map};
+use crate::live::clock::stamp_clock_ns;
 use crate::live::link::{LinkId, Links};
 use crate::live::socket::Socket;
 
 pub struct Port {
     pub board: Board,
     attachment: OwnedFd,
-    /// A packet socket that gets no frames, and keeps the port in promiscuous mode.
+    /// A packet socket that keeps the port in promiscuous mode, and has the board's [tally](Board::tally).
     promiscuity: OwnedFd,
     pub cpus: usize,
     /// The number by which the kernel knows the gate.
@@ -26,7 +27,12 @@ impl Port {
     pub fn open(links: &mut Links, index: c_int) -> io::Result<Port> {
         let (cpus, socket) = (possible_cpus()?, Socket::new(true)?);
         let board = Board::new(cpus)?;
+        socket.set_loaded_filter(&board.tally().load_as_socket_filter()?)?;
+        // A frame that passes before the socket is bound would hide one that misses the gate.
+        board.drop_until(stamp_clock_ns() + LEASE.as_nanos() as u64);
         let attachment = bpf::attach_xdp(&board.gate().load_as_xdp()?, index)?;
+        socket.bind(index, libc::ETH_P_ALL as u16)?;
+        board.drop_until(0);
         socket.set_promiscuous(index)?;
         let gate = links
             .get(LinkId::here(index))?

@@ -39,15 +39,10 @@ pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
     find_room(&mut program, pool, full);
     add_entry(&mut program, full);
     copy(&mut program, copied);
-    count(program.place(copied), state::HEAD).jump(done);
-    count(program.place(full), state::DROPS);
+    program.place(copied).count((LANE, state::HEAD), Number(1)).jump(done);
+    program.place(full).count((LANE, state::DROPS), Number(1));
     board.hand_on(program.place(done), seat + 1);
     program
-}
-
-/// Adds one to a word that the reader watches.
-fn count(program: &mut Program, at: i16) -> &mut Program {
-    program.load(BPF_DW, RESULT, (LANE, at)).compute(BPF_ADD, RESULT, Number(1)).publish((LANE, at), RESULT)
 }
 
 /// Points `TARGET` to the lane's chunk, and sets `USED` and `PLACE`. It takes a new chunk if the longest frame would not fit.
