@@ -137,24 +137,29 @@ pub struct Interface {
     end: Option<(u64, fn() -> CaptureFault)>,
 }
 
+/// Why an interface is opened. Only at first is it an error that it is down, or refuses the XDP that was asked for.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    First,
+    Again,
+    Bypassed,
+}
+
 impl Interface {
     pub fn open(name: &str, options: InterfaceOptions) -> Result<Interface, CaptureError> {
-        Interface::start(name, options, None).map_err(|fault| CaptureError { name: name.to_owned(), fault })
+        Interface::start(name, options, Occasion::First)
+            .map_err(|fault| CaptureError { name: name.to_owned(), fault })
     }
 
     /// Closes it, and opens it on the path that suits it now. All from its last watermark to the new start is a gap.
     pub fn reopen(self) -> Result<Interface, CaptureError> {
-        let (name, options, refusal) =
-            (self.name.clone(), self.options, self.needs_rings().then_some(NoXdp::Bypassed));
+        let (name, options) = (self.name.clone(), self.options);
+        let occasion = if self.needs_rings() { Occasion::Bypassed } else { Occasion::Again };
         drop(self);
-        Interface::start(&name, options, refusal).map_err(|fault| CaptureError { name, fault })
+        Interface::start(&name, options, occasion).map_err(|fault| CaptureError { name, fault })
     }
 
-    fn start(
-        name: &str,
-        options: InterfaceOptions,
-        refusal: Option<NoXdp>,
-    ) -> Result<Interface, CaptureFault> {
+    fn start(name: &str, options: InterfaceOptions, occasion: Occasion) -> Result<Interface, CaptureFault> {
         let ring_bytes = options.buffer_bytes.checked_div(options.rings).unwrap_or(0);
         if options.rings > 64 || !(1 << 20..=2 << 30).contains(&ring_bytes) {
             return Err(CaptureFault::RingSize);
@@ -163,7 +168,7 @@ impl Interface {
         Socket::new(true).map_err(denied_as(CaptureFault::NotPermitted))?;
         let mut links = Links::new()?;
         let link = links.get(LinkId::here(index))?.ok_or(CaptureFault::NoSuchInterface)?;
-        if !link.is_enabled {
+        if !link.is_enabled && occasion == Occasion::First {
             return Err(CaptureFault::InterfaceDown);
         }
         if (libc::ARPHRD_IEEE80211..=libc::ARPHRD_IEEE80211_RADIOTAP).contains(&link.hardware) {
@@ -171,15 +176,15 @@ impl Interface {
         }
         let is_ethernet = matches!(link.hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
         let link_type = if is_ethernet { link_type::ETHERNET } else { link_type::RAW };
-        let xdp = match refusal {
-            Some(why) => Err(why),
-            None => match path::start_xdp(options.path, &mut links, link, options.buffer_bytes) {
-                Err(why) if options.path == CapturePath::Xdp && !why.may_pass() => {
-                    return Err(CaptureFault::NoXdp(why.to_string()));
-                }
-                xdp => xdp,
-            },
+        let xdp = match occasion {
+            Occasion::Bypassed => Err(NoXdp::Bypassed),
+            _ => path::start_xdp(options.path, &mut links, link, options.buffer_bytes),
         };
+        if let Err(why) = &xdp
+            && (options.path, occasion, why.may_pass()) == (CapturePath::Xdp, Occasion::First, false)
+        {
+            return Err(CaptureFault::NoXdp(why.to_string()));
+        }
         // XDP does not see what the host sends.
         let (count, ring_bytes) = match xdp {
             Ok(_) => (1, (options.buffer_bytes / SENT_SHARE).clamp(1 << 20, 2 << 30)),

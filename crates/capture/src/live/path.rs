@@ -50,11 +50,13 @@ pub enum NoXdp {
     OtherCapture,
     #[error("an agent that was stopped, or another user's, had XDP on the port at this one's start")]
     OtherAgent,
+    #[error("four other agents shared XDP on the port at this one's start")]
+    NoSeat,
     #[error("the port has another XDP program")]
     OtherProgram,
     #[error("frames reach the port without passing XDP, as they do from `tc ... mirred ingress`")]
     Bypassed,
-    #[error("XDP needs the capability CAP_NET_ADMIN")]
+    #[error("XDP needs the capabilities CAP_NET_ADMIN and CAP_BPF")]
     NotPermitted,
     #[error("XDP needs Linux 6.6, and a driver that has it at this MTU: {0}")]
     Refused(io::Error),
@@ -72,6 +74,7 @@ impl From<io::Error> for NoXdp {
         match error.raw_os_error() {
             Some(libc::EPERM) => NoXdp::NotPermitted,
             Some(libc::EBUSY | libc::EEXIST) => NoXdp::OtherProgram,
+            Some(libc::EUSERS) => NoXdp::NoSeat,
             _ => NoXdp::Refused(error),
         }
     }

@@ -438,3 +438,35 @@ fn a_capture_shares_no_program_with_one_whose_interface_was_removed() {
     let _hearing = Interface::open("b", XDP).unwrap();
     assert!(output("ip", "link show dev b").contains("xdp"));
 }
+
+#[test]
+fn a_change_of_path_survives_an_interface_that_is_down_and_a_refusal_of_xdp() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut wire = raw_pair();
+    let other = Interface::open("b", SMALL).unwrap();
+    let mut interface = Interface::open("b", XDP).unwrap();
+    drop(other);
+    for (change, has_xdp) in
+        [("link set dev b down", true), ("link add link b name upper up type macvlan", false)]
+    {
+        ip(change);
+        // A child of another test may hold copies of the sockets for a moment.
+        let began = Instant::now();
+        while {
+            interface = interface.reopen().unwrap();
+            matches!(interface.why_no_xdp(), Some(NoXdp::OtherCapture))
+        } {
+            assert!(began.elapsed() < Duration::from_secs(30));
+        }
+        ip("link set dev b up");
+        while catch_up(&mut interface).unwrap().gap_until > CaptureTime::ZERO {}
+        // The kernel lets the other end send up to a second later.
+        while catch_up(&mut interface).unwrap().frames == 0 {
+            _ = wire.write(&frame(&[0x88, 0xb5], 100));
+            assert!(began.elapsed() < Duration::from_secs(30));
+        }
+        assert_eq!(interface.why_no_xdp().is_none(), has_xdp);
+    }
+}

@@ -44,7 +44,7 @@ impl Xdp {
     pub fn start(port: Port, index: c_int, bytes: usize) -> io::Result<Xdp> {
         let (pool, port) = (Arc::new(Pool::new(bytes, port.cpus)?), Arc::new(port));
         let seat = (0..SEATS).find_map(|number| Seat::take(port.gate, number));
-        let seat = seat.ok_or_else(|| io::Error::other(format!("{SEATS} agents capture it already")))?;
+        let seat = seat.ok_or(io::Error::from_raw_os_error(libc::EUSERS))?;
         let recorder = recorder::recorder(&port.board, &pool, seat.number).load_as_xdp()?;
         port.board.add_mirror_ports();
         port.board.put_recorder(seat.number, &recorder)?;
