@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crosstap_packet::prefetch_to_write;
+use crosstap_packet::{prefetch_far, prefetch_to_write};
 
 use super::job::{PollJob, RunAll, run_with};
 use super::round::WaitingFrame;
@@ -17,7 +17,7 @@ const MOST_BUCKETS: usize = 2 * SECTION_FRAMES;
 /// Once frames have moved so many places on average within their buckets, a general sort is quicker.
 const MOST_MOVES: usize = 8;
 
-const PREFETCH_FRAMES: usize = 32;
+const PREFETCH_FRAMES: usize = 64;
 
 pub(super) struct RingMerge {
     queues: Vec<RingQueue>,
@@ -97,7 +97,15 @@ impl PollJob for MergeSection<'_> {
         let bucket =
             |frame: &WaitingFrame| (((frame.time_ns - first_ns) * scale) >> 32) as usize % MOST_BUCKETS;
         let mut starts = [0u32; MOST_BUCKETS];
-        runs.iter().for_each(|run| run.iter().for_each(|frame| starts[bucket(frame)] += 1));
+        let mut output = self.merged.as_ptr();
+        for run in &runs {
+            for frame in *run {
+                prefetch_far(std::ptr::from_ref(frame).wrapping_add(PREFETCH_FRAMES));
+                prefetch_far(output);
+                output = output.wrapping_add(1);
+                starts[bucket(frame)] += 1;
+            }
+        }
         starts[..buckets].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
         for run in runs {
             for frame in run {
