@@ -14,6 +14,8 @@ use crate::kernel::{BURST, QueueSocket};
 
 /// A sender that is ahead sleeps at least so long, as a card holds its interrupts back.
 const LEAST_SLEEP: Duration = Duration::from_micros(200);
+/// Much later frames would split connections that have no long silence.
+const MOST_LATENESS: Duration = Duration::from_secs(10);
 /// Of every so many frames, the first [`PAIRED`] also go to the twin.
 const ROUND_FRAMES: u64 = 8 * PAIRED;
 const PAIRED: u64 = 1 << 14;
@@ -92,6 +94,12 @@ impl Sender {
                 if due(first) > now {
                     std::thread::sleep(LEAST_SLEEP.max(due(first) - now));
                     continue;
+                }
+                if now - due(first) > MOST_LATENESS {
+                    let advice = "lower the rate, or give it more cores and queues";
+                    return Err(io::Error::other(format!(
+                        "a queue is over {MOST_LATENESS:?} behind; {advice}"
+                    )));
                 }
                 let count = rest.iter().take(BURST).take_while(|frame| due(frame) <= now).count();
                 self.send(rest.split_off(..count).expect("they were counted"))?;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 const SHORTEST: Duration = Duration::from_millis(5);
 const LONGEST: Duration = Duration::from_millis(40);
 /// A round of so many frames takes over ten times that fixed cost.
-const ROUND_FRAMES: u32 = 12_000;
+const ROUND_FRAMES: u32 = 10_000;
 /// The frames that a full 100 Gb/s brings in a second.
 const FLOOD_FRAMES: f64 = 16e6;
 /// A flood may fill this share of the memory before the reader wakes.
