@@ -251,6 +251,9 @@ impl Vantages {
                 losses.push((link, 0));
             }
         }
+        // What was lost during a tap's gap is left out of its links, and puts them in no doubt.
+        let had_gap = |link: &Link| (direction.had_gap)(link.1, CaptureTime::ZERO);
+        let rest = if rest > 0 && spanned.iter().any(had_gap) { 0 } else { rest };
         let repeats = self.on_route().map(|(_, vantage)| vantage.repeats()).max().unwrap_or(0);
         for (link, lost) in losses {
             let lost = if direction.counts_loss { lost } else { 0 };
