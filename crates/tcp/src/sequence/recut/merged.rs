@@ -8,10 +8,10 @@ use crosstap_packet::{Flags, Marks, Segment, TapId};
 use super::ResentFrame;
 use super::observe::size_that_fills;
 use crate::connection::{HalfConnection, PairMut, Payloads, SeenFlags};
-use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::Mss;
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::rests::{ethernet_room, fills_ipv6_frame, options_bytes};
 use crate::sequence::segment_size::LEAST_USUAL_BYTES;
+use crate::sequence::{Mss, TICK};
 
 impl PairMut<'_> {
     /// Takes in a sighting before it is counted. The receiver keeps one resent frame at a time, until it has acknowledged it.
@@ -68,8 +68,13 @@ impl HalfConnection {
     ) -> Option<ResentFrame> {
         let (start, end, room, mss) =
             (frame.seq(), frame.end(), ethernet_room(frame), self.mss_towards(peer));
+        // After a fall of the MTU all long segments are resent, from the first. A tail probe comes alone, and skips them.
+        let is_probe = end == self.stream.next
+            && peer.highest_ack().is_some_and(|ack| start.is_after(ack + LEAST_USUAL_BYTES))
+            && ShortTime::of(frame.time).offset_from(self.last) > TICK.cast_signed();
         // A message that was one packet may have been resent in two.
-        let may_be_merged = frame.len > room || payloads.has_longer_frames() || frame.flags.any(Flags::PSH);
+        let may_be_merged =
+            frame.len > room || payloads.has_longer_frames() || (frame.flags.any(Flags::PSH) && !is_probe);
         let may_be_jumbo = mss == Mss(0)
             && ((self.seen | peer.seen).intersects(SeenFlags::ANY_SYN) || payloads.has_jumbo_frames());
         if !may_be_merged
