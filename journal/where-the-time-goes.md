@@ -72,3 +72,8 @@ What the 8 cores of a node did, as the mean of all nodes. Threads' run and wait 
 2. **A node that is far behind still leaves 1.3 cores idle,** while 1.2 workers wait for a core and 2.5 of the 8 sleep. That is a sixth of the machine. It was not traced. The kernel's placing of threads and the wait for a batch's last shard are candidates.
 3. **At half load, a commit takes 0.5 to 0.7 s after the analysis,** against 0.08. Its copies begin only once the node's last shard is done. The worst batch took 2.7 s in all.
 4. **Capture is not in these figures,** and costs several times all of this.
+
+## Seven nodes
+
+**Question.** Why does a node that is behind leave cores idle, and does it keep the deadline through a site's cut, a site's loss and the leader's death?
+Seven nodes in seven sites at a third of full load have each node's share of it. That is 292 M packets a second, which one machine cannot generate.
