@@ -123,3 +123,7 @@ Patience and pacing added nothing, and were left out. No usable run lacked only 
 - With 160 nodes and 14 loops, a leader with one place stayed, but commits stood still and it proposed to fence sound nodes. With all nodes on under two thirds of the cores that they need, leaders still changed.
 - A start of all nodes costs a handshake for each pair, in the sink check. On saturated cores, 160 nodes made 60,000 to 80,000 connections and had not all committed after a minute,
   with or without these changes. A dozen runs in which the leader was killed before that point ended with up to seven leaders, and are not in the tables.
+
+## Five minutes on 32 quiet cores
+
+**Question.** Does the leader of 200 nodes flap by its own work, or only where the nodes lack cores? That takes a machine that runs nothing else.
