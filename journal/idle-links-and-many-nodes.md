@@ -127,3 +127,28 @@ Patience and pacing added nothing, and were left out. No usable run lacked only 
 ## Five minutes on 32 quiet cores
 
 **Question.** Does the leader of 200 nodes flap by its own work, or only where the nodes lack cores? That takes a machine that runs nothing else.
+
+At 98d9448f, once each, as processes on a virtual machine of 32 cores with 20,000 packets a second:
+
+| Nodes, taps | Watched for | Changes of leader | Cores: nodes; leader; stolen | All committed past the leader's death |
+|---|--:|--:|--:|--:|
+| 200, 20 | 300 s | 0 | 6.9; 0.49; 2.9 | 2.4 s |
+| 7, 1,000 | 40 s | 0 | 2.3; 0.32; 0.1 | 2.5 s |
+
+So it flaps only for want of cores, and nothing was changed for it. The leader's work still grows with the nodes: it has 16 times a member's.
+
+## A thousand taps
+
+Handshakes between each tap and 100 or 999 others, 600,000 a minute for three minutes, on four busy cores at 87fc4949:
+
+| | 100,000 pairs | All pairs |
+|---|--:|--:|
+| `report asymmetry` | 0.44 s; it was 128 s | 4.9 s, 2.2 GB |
+| The console's map: all pairs; the 20,000 most asymmetric | 8.8 MB; 1.8 MB | 72 MB; 1.7 MB in 1.5 s |
+| `report taps` | 2.6 s | 6.1 s |
+| The largest summary | 16 MB | 65 MB |
+
+The report asked for each row whether any row had a sampled share. The map now says of a blank cell how many it has at most. Summaries keep every pair, so they are exact, and not bounded.
+
+`report taps` spent its time on the clocks' shortest paths, which take the cube of the taps. Every voter did the same each 2 s on its logic thread, which a thousand connected taps would have stopped for seconds.
+That now runs on another thread, for at most a quarter of the time. Closing the bounds only through the taps near a suspect one was considered: it would be quicker, but could blame the sound side of a site.

@@ -77,3 +77,14 @@ What the 8 cores of a node did, as the mean of all nodes. Threads' run and wait 
 
 **Question.** Why does a node that is behind leave cores idle, and does it keep the deadline through a site's cut, a site's loss and the leader's death?
 Seven nodes in seven sites at a third of full load have each node's share of it. That is 292 M packets a second, which one machine cannot generate.
+
+29 virtual Zen 4 machines ran d38a0899 twice with no fault, with round trips of 10 to 40 ms. Their hosts took much of them, so neither run kept up.
+
+| `--memory` | Queue for slices | Cores taken from a node: median, most | Nodes' ns a packet | Commit bytes a packet | Worst delay while the feeds ran |
+|---|--:|--:|--:|--:|--:|
+| 8 GiB | 512 MB | 0.8, 4.1 | 106 | 2.07 | 68 s; all packets counted once, and the sample true |
+| 16 GiB, the default | 1 GiB | 1.6, 4.0 | 98 | 2.08 | 90 s, and a sound node was fenced; not read back |
+
+**The idle cores wait for slices.** A batch brings a node 336 MB, and the smaller queue holds one and a half, with the one that is being analysed. So receiving and analysing took turns.
+The scheduler's trace of 4 s showed all eight workers asleep for 0.95 s at a stretch, and no short sleeps. Before that the link had carried nothing for up to 2 s.
+With the larger queue, the same machine's workers seldom slept. My guesses, the kernel's placing of threads and a batch's last shard, were wrong.

@@ -25,7 +25,7 @@ pub use renewal::{
     ALL_PARTIES, REVOKED_FILE, issue, parties_named, read_revocations, renew, revocations_path,
     write_revocations,
 };
-pub use voters::lopsided_votes;
+pub use voters::vote_risk;
 
 /// The site of a node or tap that names none.
 pub const DEFAULT_SITE: &str = "main";

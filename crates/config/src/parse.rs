@@ -53,8 +53,8 @@ struct RawConfig {
     #[serde(rename = "version")]
     _version: Option<i64>,
     shards: Option<Spanned<i64>>,
-    // Three outlast the loss of two disks, or of a site and a disk, within seconds. Off, since it doubles the bytes that
-    // commits send between sites. Set it where such a loss of seconds of records matters. See journal/three-copies.md.
+    // Three outlast the loss of two disks, or of a site and a disk, within seconds. Off, since it costs a third more
+    // traffic between sites. Set it where such a loss of seconds of records matters. See journal/three-copies.md.
     copies: Option<Spanned<i64>>,
     batch: Quantity,
     idle_timeout: Quantity,

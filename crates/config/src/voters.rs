@@ -1,6 +1,6 @@
 //! Which nodes should vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Config;
 
@@ -28,12 +28,28 @@ impl Config {
     }
 }
 
-/// Says so if the nodes are in three sites or more, and yet would not outlast the loss of one. Takes each node's
-/// site, and whether it votes.
-pub fn lopsided_votes<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Option<String> {
+/// Says which loss the voters would not outlast, although so many `copies` would. Takes each node's site, and whether it votes.
+pub fn vote_risk<'a>(nodes: impl Iterator<Item = (&'a str, bool)> + Clone, copies: u8) -> Option<String> {
+    lopsided_votes(nodes.clone()).or_else(|| too_few_votes(nodes).filter(|_| copies > 2))
+}
+
+/// Says so if the nodes are in three sites or more, and yet would not outlast the loss of one.
+fn lopsided_votes<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Option<String> {
     let mut votes = BTreeMap::<_, usize>::new();
     nodes.for_each(|(site, voter)| *votes.entry(site).or_default() += usize::from(voter));
     let all: usize = votes.values().sum();
     let (site, own) = votes.iter().find(|&(_, own)| votes.len() >= 3 && own * 2 >= all)?;
     Some(format!("site {site} has {own} of {all}, so its loss would stop the cluster; move a vote"))
+}
+
+/// Says so if the voters would not outlast what three copies do: two lost disks, or a site and a disk.
+fn too_few_votes<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Option<String> {
+    let sites = Vec::from_iter(nodes.filter_map(|(site, voter)| voter.then_some(site)));
+    let (all, spread) = (sites.len(), BTreeSet::from_iter(sites).len());
+    let loss = match (all, spread) {
+        (_, 5..) => return None,
+        (5.., _) => "a site and a voter's disk",
+        _ => "two voters' disks",
+    };
+    Some(format!("three copies need five voters in five sites; as it is, losing {loss} can stop the cluster"))
 }

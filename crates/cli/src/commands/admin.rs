@@ -204,7 +204,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             for order in timeouts.into_iter().chain(copies.map(Admin::SetCopies)) {
                 client.change(order).await?;
             }
-            println!("The cluster has {}.", super::status::describe_settings(&client.status().await?));
+            let status = client.status().await?;
+            println!("The cluster has {}.", super::status::describe_settings(&status));
+            copies.and_then(|_| super::status::vote_risk(&status)).inspect(|risk| println!("Note: {risk}."));
         }
         Action::ResumeShards => {
             let stopped = client.status().await?.stopped_shards.len();

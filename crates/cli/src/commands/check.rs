@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::Context;
-use crosstap_config::{Certificate, Config, FILE_NAME, Identity, lopsided_votes};
+use crosstap_config::{Certificate, Config, FILE_NAME, Identity, vote_risk};
 use crosstap_net::Tls;
 use crosstap_protocol::certificates::CertificateStatus;
 use humantime::format_duration;
@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(expiry) = crate::certificates::describe_expiry(&credentials) {
         println!("expiry           {expiry}");
     }
-    if let Some(risk) = lopsided_votes(config.nodes.iter().map(|node| (&*node.site, node.voter))) {
+    if let Some(risk) = vote_risk(config.nodes.iter().map(|node| (&*node.site, node.voter)), config.copies) {
         println!("VOTES            {risk}");
     }
     Ok(())

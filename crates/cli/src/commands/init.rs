@@ -120,6 +120,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crosstap_config::create_valid_for(&args.dir, &config, valid_for)?;
     crosstap_node::mark_existing_sink(&args.dir, &config)?;
     println!("Wrote {}: {}.", args.dir.join(FILE_NAME).display(), super::check::summary(&config));
+    let votes = config.nodes.iter().map(|node| (&*node.site, node.voter));
+    crosstap_config::vote_risk(votes, config.copies).inspect(|risk| println!("Note: {risk}."));
     println!("Give each machine that file and, beside it, its own file from credentials/. Keep ca/ private.");
     println!("Then run `crosstap node` for each node, and `crosstap admin found`.");
     println!("Nodes that run from this very directory within an hour found the cluster by themselves.");

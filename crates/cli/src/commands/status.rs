@@ -74,7 +74,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         && connections + files > 0
     {
         let lost = format!("{connections} open connections and {files} files");
-        writeln!(out, "abandoned  {lost}; the totals above include them, but the sink does not")?;
+        writeln!(out, "abandoned  {lost}; their packets count as committed, but are in no record")?;
     }
     if totals.evicted_dormant > 0 {
         writeln!(out, "dormant    {} evicted, so their connections may count again", totals.evicted_dormant)?;
@@ -142,8 +142,9 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if status.pieces_short_of_copies > 0 {
         writeln!(
             out,
-            "copies     {} pieces are on fewer than two running nodes that have confirmed them",
-            status.pieces_short_of_copies
+            "copies     {} pieces are on fewer than {} running nodes that have confirmed them",
+            status.pieces_short_of_copies,
+            if status.settings.copies > 2 { "three" } else { "two" }
         )?;
     }
     for node in &status.nodes {
@@ -151,8 +152,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             writeln!(out, "DISK       that of {} {fault}", node.name)?;
         }
     }
-    let staying = status.nodes.iter().filter(|node| node.standing != Membership::Retired);
-    if let Some(risk) = crosstap_config::lopsided_votes(staying.map(|node| (&*node.site, node.voter))) {
+    if let Some(risk) = vote_risk(status) {
         writeln!(out, "VOTES      {risk}")?;
     }
     if let Some(expiry) = crate::certificates::describe_expiry(&status.certificates) {
@@ -194,6 +194,11 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         )?;
     }
     print_stopped(out, &status.stopped_shards)
+}
+
+pub fn vote_risk(status: &Status) -> Option<String> {
+    let staying = status.nodes.iter().filter(|node| node.standing != Membership::Retired);
+    crosstap_config::vote_risk(staying.map(|node| (&*node.site, node.voter)), status.settings.copies)
 }
 
 pub fn describe_settings(status: &Status) -> String {

@@ -140,7 +140,7 @@ fn with_three_sites_or_more_the_chosen_voters_outlast_the_loss_of_any() {
 
 #[test]
 fn a_site_with_half_the_votes_is_named_if_there_are_sites_to_move_them_to() {
-    let lopsided = |nodes: &[(&'static str, bool)]| crosstap_config::lopsided_votes(nodes.iter().copied());
+    let lopsided = |nodes: &[(&'static str, bool)]| crosstap_config::vote_risk(nodes.iter().copied(), 2);
     assert!(
         lopsided(&[("a", true), ("b", true), ("b", true), ("c", true)])
             .unwrap()
@@ -221,4 +221,12 @@ fn any_number_of_voters_from_one_to_five_is_valid() {
             Err(error) => assert!(matches!(voters, 0 | 6) && error.contains("1 to 5 nodes must be voters")),
         }
     }
+}
+
+#[test]
+fn three_copies_are_told_to_need_five_voters_in_five_sites() {
+    let risk = |sites: &'static str| crosstap_config::vote_risk(sites.split(' ').map(|site| (site, true)), 3);
+    assert!(risk("a b c").unwrap().contains("two voters' disks"));
+    assert!(risk("a a b b c").unwrap().contains("a site and a voter's disk"));
+    assert_eq!(risk("a b c d e"), None);
 }
