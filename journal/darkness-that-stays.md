@@ -53,13 +53,14 @@ That rule needs connections that the tap shows both ways, and judged the tap as 
 | A side's darkness is a gap at once | Every change of route on one side, and every server that is shut down, would mark a tap for good. Reasoned |
 | Tag each packet with its side | Some instructions for every packet, in the parser and the sorter. Reasoned |
 | The tap names connections that were in flight | Each node would get a handful, and short connections give none. Reasoned |
-| **The rule for darkness judges a sample of each side, and the nodes compare connections before and after** | The sample is about 130 packets a second at any rate. Each mirror already had its own count of both ways, which nothing read |
+| **The rule for darkness judges a sample of each side, and the nodes compare connections before and after** | The sample is about 130 packets a second for each side, at any rate. Each mirror already had its own count of both ways, which nothing read |
 
 A fixed share cannot judge a part, since one mirror in ten is less than the connections that always lack a direction. A side that loses only acknowledgements leaves no bytes missing, so a sender that goes on unanswered counts too.
 The connections from before are gone when a shard moves, so the shard's own gap carries the finding.
 
 A tester, a model, broke the first version in three ways. It paired each side with its reverse, which a router behind VRRP does not have: 570 of 1,881 records were whole and wrong. It took any frame of a router for a sign
 that its sides were drained, but a router may use one address on all its links. And a new agent inherited only the parts that were lost already.
+It also took any gap of the tap at the loss for proof, so a failover with a link flap left the tap missing for good. Now only a long gap does, which has spoilt the comparison.
 
 The count comes 3 to 8 s after the loss. In `analyze`, a SYN that was retried after 16 s closed in that time, with no mark for its lost try. A late gap would have left the tap out of two minutes of every report, and printed records
 have no reader to join it. So `analyze` keeps back its records for 6 s or until the count.

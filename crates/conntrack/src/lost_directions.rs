@@ -20,6 +20,8 @@ use crate::{Inspector, ScanCursor, Tracker};
 const ONSET: Micros = Micros::from_secs(2);
 /// A tap may take so long to tell of it.
 const UNTOLD: Micros = LostDirection::TOLD_WITHIN.plus(ONSET);
+/// A tap's gap that has begun so long before leaves too few whole connections to compare with.
+const LONG_GAP: Micros = Micros::from_secs(5);
 const FIRST_COUNT: Micros = SECOND;
 /// A shard counts about so many at most.
 const PLENTY: u32 = 64;
@@ -56,9 +58,8 @@ pub struct Question {
 struct PartQuestion {
     /// The part may be whole again from this time on.
     until: CaptureTime,
-    /// In the first count: a gap of the tap in this time goes on. Either the part has not come back with the rest of
-    /// a dark tap, or the loss is old, and another node has judged it.
-    earlier_gap: Option<[CaptureTime; 2]>,
+    /// Where the shard stands, in the first count.
+    first_at: Option<CaptureTime>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -147,13 +148,9 @@ impl LostDirections {
     pub fn questions(&self, shard: u16, position: CaptureTime) -> Vec<Question> {
         let ask = |(&(tap, since), inquiry): (&_, &Inquiry)| {
             let count = inquiry.next_count()?;
-            let earlier = match position.saturating_since(since) > PATIENCE {
-                true => [position - PATIENCE, position],
-                false => [since, since + MICROSECOND],
-            };
             let part = PartQuestion {
                 until: inquiry.span.end.min(position),
-                earlier_gap: inquiry.part.is_new().then_some(earlier),
+                first_at: inquiry.part.is_new().then_some(position),
             };
             (count.due <= position && !count.answers.contains_key(&shard)).then_some(Question {
                 tap,
@@ -294,8 +291,20 @@ impl Tracker {
         };
         let mut cursor = ScanCursor::default();
         while !self.inspect(&mut cursor, &mut answer) {}
-        let had_gap = |[from, to]: [_; 2]| self.state.marks.is_missing(tap, from..to);
-        answer.count.had_gap = part.earlier_gap.is_some_and(had_gap).into();
+        let marks = &mut self.state.marks;
+        match part.first_at {
+            // Another node has judged it.
+            Some(now) if now.saturating_since(since) > PATIENCE => {
+                let had_gap = marks.has_lost_direction(tap, now.saturating_sub(2 * PATIENCE)..now);
+                answer.count.had_gap = had_gap.into();
+            }
+            // The part has not come back with the rest of its tap.
+            Some(_) if marks.has_gap_at(tap, since) => {
+                answer.count.began_in_gap = 1;
+                answer.count.had_gap = marks.has_gap_at(tap, since.saturating_sub(LONG_GAP)).into();
+            }
+            _ => {}
+        }
         answer.count
     }
 }

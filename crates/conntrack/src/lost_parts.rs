@@ -41,7 +41,8 @@ pub struct PartCount {
     /// The tap's open connections that go on: without one direction, or with one at another tap.
     cut_off: u32,
     moved: u32,
-    /// The shards in which the tap has a gap that goes on in this loss.
+    /// The shards in which the loss began in a gap of the tap, and those in which that or this loss's own is long.
+    pub began_in_gap: u32,
     pub had_gap: u32,
 }
 
@@ -50,12 +51,18 @@ pub struct PartCount {
 pub struct PartHistory {
     first: Option<PartCount>,
     worst: Share,
+    /// In a large network a loss that goes on may soon show in no count. So one that has shown must be seen to end.
+    needs_proof: bool,
 }
 
 impl PartCount {
     /// Whether the next count can begin anew.
     pub fn is_plenty(&self, connections: u32) -> bool {
-        self.newer.all >= connections || self.cut_off >= FEW
+        self.newer.all >= connections || self.has_cut_off()
+    }
+
+    fn has_cut_off(&self) -> bool {
+        self.cut_off >= FEW.max(self.open.all / 100)
     }
 
     /// The loss began in `onset`, and the connections that began in `newer` show how it stands. See
@@ -120,16 +127,20 @@ impl PartHistory {
         // Such connections would look the same wherever their one direction had gone.
         let cannot_tell =
             first.ended.all + count.open.all < FEW && count.one_way >= sure && count.moved < FEW;
-        has_risen || count.open.exceeds(first.ended, sure) || cannot_tell || count.had_gap > 0
+        self.needs_proof |= has_risen || count.has_cut_off() || cannot_tell || count.had_gap > 0;
+        let has_gap = count.had_gap + count.began_in_gap > 0;
+        has_risen || count.open.exceeds(first.ended, sure) || cannot_tell || has_gap
     }
 
-    /// Whether a direction that was lost has shown at another tap.
+    /// Whether a direction that seemed lost is at some tap.
     pub fn is_found(&self, count: &PartCount, sure: u32) -> bool {
         let (usual, worst) = (self.first.unwrap_or(*count).older, self.worst.fraction());
         let rise = worst - usual.fraction();
         let has_fallen = f64::from(count.newer.all) * rise >= f64::from(2 * sure)
             && count.newer.fraction() < worst - rise * 0.75;
-        count.cut_off < FEW && !count.newer.exceeds(usual, FEW) && (count.moved >= FEW || has_fallen)
+        !count.has_cut_off()
+            && !count.newer.exceeds(usual, FEW)
+            && (count.moved >= FEW || has_fallen || !self.needs_proof)
     }
 }
 
@@ -169,6 +180,7 @@ impl AddAssign for PartCount {
         self.recent_lacking += other.recent_lacking;
         self.cut_off += other.cut_off;
         self.moved += other.moved;
+        self.began_in_gap += other.began_in_gap;
         self.had_gap += other.had_gap;
     }
 }

@@ -4,7 +4,7 @@
 //! direction has stopped. A *side* is what one station sends to another. If it is [dark](crate::darkness) while
 //! another is busy, it has been lost or has taken another route.
 //!
-//! Darkness needs only about a hundred packets a second, so the sides get a sample.
+//! Darkness needs only about a hundred packets a second of each, so the sides get a sample.
 
 use crosstap_packet::{Parsed, Stations};
 use crosstap_slice::steady::PAUSE;
@@ -15,9 +15,9 @@ use crate::darkness::{DARK, Darkness};
 
 /// Each takes 22 KiB. The busiest are the likeliest to be sampled first.
 pub(crate) const MAX_SIDES: usize = 64;
-/// So many packets are sampled between two reviews...
+/// So many packets are sampled between two reviews for each side...
 const SAMPLES: u32 = 32;
-/// ...and so many while a side is overdue, since a flood on another may have crowded it out of the sample.
+/// ...but at most so many, as while a side is overdue, since a flood on another may have crowded it out of the sample.
 const SEARCHING_SAMPLES: u32 = 1024;
 /// A side is forgotten once so many reviews have found only others' frames.
 const IDLE_REVIEWS: u32 = 32;
@@ -117,14 +117,20 @@ impl Sides {
         let (has_samples, has_room) = (std::mem::take(&mut self.samples) > 0, self.sides.len() < MAX_SIDES);
         self.sides.iter_mut().for_each(|side| side.idle_reviews += u32::from(has_samples));
         self.sides.retain(|side| side.idle_reviews < IDLE_REVIEWS || (has_room && side.lost_since.is_some()));
-        (self.has_silent_side, self.wanted_samples) = (false, SAMPLES);
+        self.has_silent_side = false;
+        self.wanted_samples = (SAMPLES * self.sides.len() as u32).clamp(SAMPLES, SEARCHING_SAMPLES);
         let is_busy = |side: &Side| side.darkness.has_crowd(now);
         let is_any_busy = self.sides.iter().any(is_busy);
         for at in 0..self.sides.len() {
             // A router that is addressed by a virtual address answers from its own, so a side may have no reverse.
             let reverse = self.sides.iter().find(|side| side.stations == self.sides[at].stations.reversed());
             let is_other_busy = reverse.filter(|_| is_symmetric).map_or(is_any_busy, is_busy);
+            let is_replaced =
+                self.sides.iter().any(|other| is_busy(other) && other.replaces(&self.sides[at], now));
             let Side { darkness, activity, lost_since, is_whole, is_expected, .. } = &mut self.sides[at];
+            if is_replaced {
+                darkness.forgive(now, activity);
+            }
             let (silence, has_crowd) = (now.saturating_since(darkness.last_frame), darkness.has_crowd(now));
             let owes = darkness.owes(|| activity);
             *is_expected =
@@ -159,6 +165,14 @@ pub(crate) fn start_of_loss(silent_since: CaptureTime, now: CaptureTime) -> Capt
 }
 
 impl Side {
+    /// Whether it began as the other stopped, with one of its stations: the router at the other end has changed.
+    fn replaces(&self, other: &Side, now: CaptureTime) -> bool {
+        let latest = other.lost_since.unwrap_or(now).saturating_add(LostDirection::TOLD_WITHIN);
+        let change = other.darkness.last_frame.saturating_sub(PAUSE)..latest;
+        self.stations.share_an_end(&other.stations)
+            && self.darkness.first_frame.is_some_and(|first| change.contains(&first))
+    }
+
     fn new(stations: Stations) -> Side {
         let (darkness, activity) = (Darkness::new(), Box::default());
         Side {

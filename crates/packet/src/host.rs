@@ -49,6 +49,11 @@ impl Stations {
         stations
     }
 
+    /// Whether they have one sender, or one receiver.
+    pub fn share_an_end(&self, other: &Stations) -> bool {
+        self.0[0] == other.0[0] || self.0[1] == other.0[1]
+    }
+
     pub fn reversed(self) -> Stations {
         Stations([self.0[1], self.0[0]])
     }

@@ -445,3 +445,50 @@ fn a_link_that_vanishes_from_a_port_with_asymmetric_routes_is_a_gap_unless_it_sh
     assert_loss_is_marked(&[&kept, &second], &[&sorted(&[&one, &other]), &second]);
     assert!(!has_gap(&run(&[&kept, &second, &moved])));
 }
+
+#[test]
+fn a_side_that_changes_in_a_short_gap_of_its_tap_is_missing_only_if_it_is_lost() {
+    for frames in heavier_loads() {
+        let [first, second] = asymmetric(&during(&shifted(&frames, 30 * SECOND), 30..110));
+        let (mut kept, mut moved) = lose(&first, |frame| !frame.is_clients);
+        // A truncated frame is a gap, here just as the side stops.
+        let mut truncated = kept.iter().rfind(|frame| changed_at_us(frame) < 0).unwrap().clone();
+        truncated.data.truncate(40);
+        kept.extend((0..5).flat_map(|at| shifted(&[truncated.clone()], at * 200_000 - 600_000)));
+        moved.iter_mut().for_each(|frame| frame.data[11] = 9);
+        let late = download(9, 100 * SECOND, 3, 1000);
+        let is_late_marked = |first: &[Frame]| {
+            let found =
+                run(&[first, &second, &late]).records.into_iter().find(|record| record.client.port() == 9);
+            !found.unwrap().missing_taps.is_empty()
+        };
+        assert_eq!(
+            [sorted(&[&kept]), sorted(&[&kept, &moved])].map(|tap| is_late_marked(&tap)),
+            [true, false]
+        );
+    }
+}
+
+#[test]
+fn a_light_side_among_those_of_many_links_is_watched() {
+    let one = |at: u16| download(20_000 + at, i64::from(at) * 5000, 8, 50_000);
+    let [first, second] = asymmetric(&sorted(&[&Vec::from_iter((0..10_000).flat_map(one))]));
+    let link = |frame: &Frame| (client_port(frame) / 2 % 8) as u8;
+    let first = Vec::from_iter(
+        first
+            .iter()
+            .flat_map(|frame| on_link(link(frame), std::slice::from_ref(frame), |frame| frame.is_clients)),
+    );
+    let kept = lose(&first, |frame| !frame.is_clients && link(frame) == 3).0;
+    assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
+}
+
+#[test]
+fn a_tap_whose_router_is_replaced_in_a_long_outage_is_whole_afterwards() {
+    let [.., frames] = heavier_loads();
+    let [first, second] = asymmetric(&frames);
+    let mut later = during(&first, 30..99);
+    later.iter_mut().for_each(|frame| frame.data[if frame.is_clients { 11 } else { 5 }] = 9);
+    let found = run(&[&[during(&first, 0..10), later].concat(), &second, &download(9, 75 * SECOND, 3, 1000)]);
+    assert!(found.records.iter().any(|record| record.client.port() == 9 && record.missing_taps.is_empty()));
+}

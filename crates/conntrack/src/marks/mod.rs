@@ -68,10 +68,12 @@ impl FeedMarks {
         self.lost_directions.declare(Outage { tap: Some(tap), start, end }, time.horizon());
     }
 
-    pub fn is_missing(&mut self, tap: TapId, window: Range<CaptureTime>) -> bool {
-        [&mut self.outages, &mut self.lost_directions]
-            .into_iter()
-            .any(|all| all.during(window.clone()).1.contains(&tap))
+    pub fn has_lost_direction(&mut self, tap: TapId, window: Range<CaptureTime>) -> bool {
+        self.lost_directions.during(window).1.contains(&tap)
+    }
+
+    pub fn has_gap_at(&mut self, tap: TapId, time: CaptureTime) -> bool {
+        self.outages.during(time..time.saturating_add(crosstap_timing::MICROSECOND)).1.contains(&tap)
     }
 
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, time: &Timeline) {
