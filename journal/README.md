@@ -44,6 +44,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Dark mirrors](dark-mirrors.md) | A tap is dark if many open connections fall silent at once, and holds its watermark until it knows. |
 | [Darkness that stays](darkness-that-stays.md) | TCP that is cut is owed until it is back. A lost direction is looked for at the other taps. |
 | [One way into a tap](one-way-into-a-tap.md) | Every source gives the same rounds, and one log has all gaps. |
+| [Capture through XDP](capture-through-xdp.md) | One shared program stamps and decides, and each agent records into a pool of chunks. Frames are dropped only under a lease. |
 | [Rings that cannot jam](rings-that-cannot-jam.md) | An eBPF filter tells segment sizes. A tap counts the drops of all interfaces below its own. |
 | [The tap agent](tap-agent.md) | Each job that can block has its own thread, so that none holds up the heartbeats. |
 | [The open batch](open-batch.md) | A step that outgrows its room is coded in parts, which are joined when it ends. |

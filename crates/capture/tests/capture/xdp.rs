@@ -162,6 +162,12 @@ fn the_parser_finds_the_same_in_what_xdp_keeps_of_a_changed_frame_as_in_what_a_p
             wrappings(false, &typed_ip(is_v6, 17, &udp(port, &[&[7; 600]]))).iter().map(|it| frame(it, 0)),
         );
     }
+    // A pseudowire's frame, whose addresses pass for IPv6 of the right length with shorter TCP.
+    let mut wired = frame(&typed_ip(true, 6, &tcp(10, 700)), 0);
+    let [high, low] = (wired.len() as u16 - 40).to_be_bytes();
+    wired[..7].copy_from_slice(&[0x60, 0, 0, 0, high, low, 6]);
+    wired[52] = 0x50;
+    seeds.push(frame(&[&[0x88, 0x47, 0, 1, 1, 64], &wired[..]].concat(), 0));
     // It must not change between two readings of a frame.
     name_tunnel_ends();
     let mut state = 1u64;
