@@ -64,7 +64,7 @@ So the recorder branches on each header's length, and uses no stack. That still 
 | ERSPAN | 1,738, 1,391, 2,034 | 143, 103, 151 | 12.2 |
 | VXLAN | 2,019, 1,524, 1,844 | 155, 139, 119 | 13.3 |
 
-So only the tunnels that end at the host reach the aim of a tenth. What is left is a third clock, and a jump from gate to recorder that one fused program would save for a port's first agent only.
+As root, in three more runs of each, the first four ratios were 9.1, 8.8, 6.8 and 7.2. So only the tunnels that end at the host reach the aim of a tenth. Of what is left, a third is the clock, and about a tenth the jump from gate to recorder, which one fused program would save for a port's first agent only.
 Behind the capture, the agent takes 125 ns for a plain frame, but 443 for VXLAN to the host and 636 for ERSPAN. That is the feed's watch on each source, and the mirror's order.
 
 Twenty takeovers at 300,000 frames a second counted each of 9,962,782 frames once, and none of 34,808 records was partial. The rings did the same at half that rate.
