@@ -88,3 +88,9 @@ A clock that errs by over `idle-timeout` shows a connection twice. Keeping every
 Live agents refuse such stamps, and `analyze` and `replay` correct them. So only shards that separate agents feed from files remember closed connections.
 At first a failover lost them. Now each takes 10 bytes in the deltas, where it is repeated once in an `idle-timeout`. That is at most a 64th of the tables' memory.
 A clock that comes back within a second or two is neither corrected nor a trend. In files, 16 early copies in a row now show it. A cluster's samples are too coarse for that.
+
+## A clock that comes back, in a cluster
+
+An independent check (a model) set a live tap's clock back by 5 ms for 2 s. Nothing was null, and 86 of 1,861 server round trips were off by over 1 ms. The levels are smoothed over 10 s, so that a queue
+does not pass for a clock, and that hid it. The leader now gives the last 48 s of copies to the search that files already had. A run of early copies must have both begun and ended there:
+without the first, a clock that was wrong from the start passed for one that had come back. In a file, the same excursion was corrected, and then not searched for, so five records kept a wrong `rtt_min_us`.

@@ -23,6 +23,9 @@ const CONNECTIONS: usize = 12;
 /// A drift changes a correction by no more than so many times its error at once.
 const DRIFT_ERRORS: u64 = 4;
 
+/// So many in a row show an [excursion](excursions).
+const EARLY_COPIES: usize = 16;
+
 /// Precedences in the order of time. It is never empty.
 type Stretch<'a> = &'a [Precedence];
 
@@ -69,18 +72,15 @@ impl Course {
         if !copies_move && !courses.iter().flat_map(|course| &course.moves).any(is_dated) {
             courses = clocks.iter().map(Course::staying).collect();
         }
-        let is_steady = |tap: usize| courses[tap].changes.is_empty();
-        let mut brief = excursions::find(&precedences, &Vec::from_iter(courses.iter().map(|own| own.first)));
-        brief.retain(|&((a, b), _)| is_steady(a) && is_steady(b));
-        for ((a, b), span) in &brief {
-            // The tap that has left more others at that time is the one that has moved.
-            let at_once =
-                || brief.iter().filter(|(_, other)| other.start < span.end && span.start < other.end);
-            let ways_of =
-                |&tap: &usize| at_once().filter(|((from, to), _)| [*from, *to].contains(&tap)).count();
-            let tap = std::cmp::max_by_key(*a, *b, ways_of);
-            courses[tap].moves.push(ClockMove { span: span.clone(), grace: Micros::ZERO });
-        }
+        let taken = |tap: TapId| courses[usize::from(tap)].first;
+        let corrected =
+            |own: &Precedence| Precedence { delay: own.delay - taken(own.to) + taken(own.from), ..*own };
+        let mut brief = excursions::find(precedences.iter().map(corrected), EARLY_COPIES);
+        let is_back = |course: &Course| {
+            course.changes.last().is_none_or(|last| last.target.unsigned_abs() < ClockMove::HARMLESS)
+        };
+        brief.retain(|own| own.taps.iter().all(|&tap| is_back(&courses[tap])));
+        excursions::as_moves(&brief, Micros::ZERO).for_each(|(tap, own)| courses[tap].moves.push(own));
         courses
     }
 

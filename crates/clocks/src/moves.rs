@@ -120,7 +120,7 @@ impl Delays {
 }
 
 /// Several series show one move. Where they overlap, the fastest counts. The result is in order.
-fn without_overlaps(mut moves: Vec<ClockMove>) -> Vec<ClockMove> {
+pub(crate) fn without_overlaps(mut moves: Vec<ClockMove>) -> Vec<ClockMove> {
     moves.sort_unstable_by_key(|own| (own.grace, own.span.start));
     let (mut taken, mut apart) = (Spans::default(), Vec::new());
     for ClockMove { span, grace } in moves {

@@ -8,7 +8,8 @@ use crosstap_timing::{CaptureTime, ClockMove, MINUTE, Micros, SECOND, SignedMicr
 use crate::bounds::{Bounds, bound_of};
 use crate::correction::{Correction, Finding};
 use crate::evidence::{Evidence, Level, Precedence, Proof};
-use crate::moves::{COPIES, Delay, Delays};
+use crate::excursions;
+use crate::moves::{COPIES, Delay, Delays, without_overlaps};
 use crate::solver::Clock;
 
 /// A way keeps so many connections, and takes only a few of each second. So no one moment moves a clock.
@@ -29,6 +30,8 @@ pub struct Steering {
     /// On the clocks without their large corrections, which tell of themselves and would pass for moves.
     delays: Delays,
     large: Vec<LargeChanges>,
+    /// Also on those, for the time of the recent levels. Each way's are in order.
+    copies: BTreeMap<(TapId, TapId), VecDeque<Precedence>>,
     /// Each series' connection, and when that last showed anything.
     connections: HashMap<u32, u32>,
     last_seen: HashMap<u32, CaptureTime>,
@@ -103,6 +106,7 @@ impl Steering {
             let effect = own.time.saturating_add_signed(own.delay);
             let Some((from, to)) = taken(own.from, own.time).zip(taken(own.to, effect)) else { continue };
             self.newest = self.newest.max(own.time);
+            self.add_copies(own);
             let way = self.ways.entry((own.from, own.to, own.proof)).or_default();
             way.add(Precedence { delay: own.delay + to - from, ..own });
         }
@@ -115,6 +119,17 @@ impl Steering {
                 ([level.from, level.to].map(|tap| self.large[usize::from(tap)]), &mut level.delay);
             own.delay += to.at(own.time.saturating_add_signed(own.delay)) - from.at(own.time);
             self.add_level(level);
+        }
+    }
+
+    fn add_copies(&mut self, new: Precedence) {
+        if new.proof != Proof::Answer {
+            let all = self.copies.entry((new.from, new.to)).or_default();
+            let end_of = |time| all.partition_point(|own| own.time < time);
+            let second = new.time.floor(SECOND);
+            if end_of(second + SECOND) - end_of(second) < 2 * CONNECTIONS_A_SECOND {
+                all.insert(end_of(new.time), new);
+            }
         }
     }
 
@@ -162,10 +177,25 @@ impl Steering {
             // Over so long a time, a quick move that was found in its own would pass for a long one.
             moves.entry(tap).or_insert_with(|| slow.into_iter().filter(|own| !own.grace.is_zero()).collect());
         }
+        // One that has not both begun and ended is a step or an offset. A precedence stands for all of a connection's copies in a batch.
+        let ended = self.copies.values().flat_map(|all| {
+            let is_sound = |own: &Precedence| own.delay >= SignedMicros::ZERO;
+            let end = all.iter().rposition(is_sound).map_or(0, |at| at + 1);
+            all.iter().take(end).copied().skip_while(move |own| !is_sound(own))
+        });
+        for (tap, brief) in excursions::as_moves(&excursions::find(ended, 1), LEVEL) {
+            let all = moves.entry(tap).or_default();
+            *all = without_overlaps([std::mem::take(all), vec![brief]].concat());
+        }
         moves
     }
 
     fn forget(&mut self) {
+        let since = self.newest.saturating_sub(LEVEL * RECENT_LEVELS as u64);
+        self.copies.retain(|_, all| {
+            all.drain(..all.partition_point(|own| own.time < since));
+            !all.is_empty()
+        });
         let since = self.newest.saturating_sub(FORGET_CONNECTIONS);
         self.ways.retain(|_, way| {
             while way.latest.pop_front_if(|own| own.time < since).is_some() {

@@ -119,6 +119,22 @@ fn a_slew_or_a_small_step_is_told_before_its_connections_have_closed() {
 }
 
 #[test]
+fn a_clock_that_comes_back_within_two_seconds_has_moved_in_that_time() {
+    for (bad, error_us, start_us) in [(0, -5000, 60_000_000), (1, 5000, 61_000_000), (2, 20_000, 61_250_000)]
+    {
+        let away =
+            move |time_us| if (start_us..start_us + 2_000_000).contains(&time_us) { error_us } else { 0 };
+        let outcome = run(70, short(SERIES), only(bad, away));
+        let moves = &outcome.orders[usize::from(bad)].moves;
+        for time_us in [start_us, start_us + 1_999_999] {
+            let time = START + Micros::from_micros(time_us.cast_unsigned());
+            assert!(moves.iter().any(|own| own.is_quick() && own.span.contains(&time)), "{bad}: {moves:?}");
+        }
+        assert_eq!((outcome.targets_us(), moved(&outcome, 0..55)), ([0; 3], Micros::ZERO));
+    }
+}
+
+#[test]
 fn a_path_that_grows_longer_is_no_move() {
     let longer = |second| {
         (0..3)
