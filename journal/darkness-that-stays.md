@@ -61,6 +61,7 @@ The connections from before are gone when a shard moves, so the shard's own gap 
 A tester, a model, broke the first version in three ways. It paired each side with its reverse, which a router behind VRRP does not have: 570 of 1,881 records were whole and wrong. It took any frame of a router for a sign
 that its sides were drained, but a router may use one address on all its links. And a new agent inherited only the parts that were lost already.
 It also took any gap of the tap at the loss for proof, so a failover with a link flap left the tap missing for good. Now only a long gap does, which has spoilt the comparison.
+And it sampled every so-manyth packet of the tap, which costs nothing in the loop that parses. But a side with 400 of 50,000 packets a second was then never busy. Each side now has a sample every 7 ms, for a look-up on each packet.
 
 The count comes 3 to 8 s after the loss. In `analyze`, a SYN that was retried after 16 s closed in that time, with no mark for its lost try. A late gap would have left the tap out of two minutes of every report, and printed records
 have no reader to join it. So `analyze` keeps back its records for 6 s or until the count.

@@ -36,5 +36,6 @@ Instructions for each packet of a tap with 12,000 packets a second, by `.ci/coun
 | with rounds | 494 |
 | with notes checked in the loop, fewer samples, and a census in one pass | 478 |
 | with a census that stops early | 473 |
+| with a sample for each side | 474 |
 
 The simulator's eighth family drives the same code with drops that are told late, stalls and restarts.

@@ -12,12 +12,16 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use super::FeedBuilder;
 use crate::darkness::Routine;
+use crate::sides::Sampler;
 
 /// Consecutive frames, parsed for a [`FeedBuilder`] whose tunnel depth has not been set. Reuse it.
 #[derive(Default)]
 pub struct ParsedAhead {
     stretches: Vec<PlainStretch>,
     parcel: Parcel,
+    /// Some packets of each [side](crate::sides), by their places in the parcel.
+    samples: Vec<(usize, CaptureTime, Stations)>,
+    sampler: Sampler,
 }
 
 /// Frames in time order that [`Parser::parse_plain`] knows. Either all came in tunnels, or none.
@@ -42,6 +46,7 @@ impl ParsedAhead {
     #[inline]
     pub fn parse<'f>(&mut self, frames: impl ExactSizeIterator<Item = Option<Frame<'f>>>) {
         self.stretches.clear();
+        self.samples.clear();
         dispatch!(Level::new(), simd => self.parse_with(simd, frames));
     }
 
@@ -79,6 +84,9 @@ impl ParsedAhead {
             (stretch.frames.end, stretch.span) = (place + 1, *stretch.span.start()..=time);
             if outcome.is_ok() {
                 stretch.stations.note(frame.data);
+                if frame.data.first_chunk().is_some_and(|addresses| self.sampler.takes(addresses, time)) {
+                    self.samples.push((stretch.packets.end, time, stretch.stations));
+                }
                 (stretch.last_packet, stretch.packets.end) = (time, stretch.packets.end + 1);
                 if stretch.packets.end.is_multiple_of(GROUP_PACKETS) {
                     pack(&mut packer, &group, GROUP_PACKETS);
@@ -146,8 +154,9 @@ impl<C: Cutter> FeedBuilder<C> {
             self.counters.packets += packets.len() as u64;
             if !packets.is_empty() {
                 self.sources.stations = stretch.stations;
-                let last = || (parsed.parcel.packet(packets.end - 1), stretch.last_packet, stretch.stations);
-                self.sources.sides.handle_packets(packets.len(), last);
+                for &(at, time, stations) in parsed.samples.iter().filter(|(at, ..)| packets.contains(at)) {
+                    self.sources.sides.handle_packet(&parsed.parcel.packet(at), time, stations);
+                }
                 self.cutter.open_step().accept_all(&parsed.parcel, packets, first..=stretch.last_packet);
             }
         }

@@ -178,8 +178,6 @@ impl<C: Cutter> FeedBuilder<C> {
         let has_hosts = !capture_hosts().is_empty();
         loop {
             let (open, origin, places) = self.cutter.open_step().free_places();
-            let room = self.sources.sides.until_sample().min(places.len());
-            let places = &mut places[..room];
             let is_plain = self.mirror_order.released().is_none();
             let routine = self.sources.routine().filter(|routine| is_plain && routine.last >= open.start);
             let Routine { last: mut last_time, pause, until } = routine.unwrap_or_default();
@@ -195,16 +193,22 @@ impl<C: Cutter> FeedBuilder<C> {
                 let time = frame.time.wrapping_since(origin).as_narrow();
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
                 let vouches = match parsed {
-                    Some((Ok(()), false)) => true,
+                    Some((Ok(()), false)) => {
+                        self.sources.sides.look_at(&frame, out);
+                        true
+                    }
                     Some((outcome, is_tunnelled)) => {
                         std::hint::cold_path();
-                        // Only a walk finds the addresses within a tunnel, and the last packet may be sampled.
+                        // Only a walk finds the addresses within a tunnel, so some of its packets get one.
                         let is_for_sides = match outcome {
-                            Ok(()) => later.is_empty() && self.sources.may_have_mirror_in_tunnels(),
+                            Ok(()) => self.sources.may_have_mirror_in_tunnels() && later.len() % 8 == 0,
                             Err(_) => self.sources.sides.has_silent_side(),
                         };
                         if is_for_sides {
                             break Some(Some((frame, notes)));
+                        }
+                        if outcome.is_ok() && !self.sources.may_have_mirror_in_tunnels() {
+                            self.sources.sides.look_at(&frame, out);
                         }
                         let source = if is_tunnelled { TrafficSource::Tunnels } else { TrafficSource::Port };
                         self.sources.stations.note(last_packet.map_or(&[], |addresses| addresses));
@@ -237,8 +241,6 @@ impl<C: Cutter> FeedBuilder<C> {
             }
             if let Some(last_packet) = last_packet {
                 self.counters.packets += taken as u64;
-                let stations = self.sources.stations;
-                self.sources.sides.handle_packets(taken, || (places[taken - 1], last_packet, stations));
                 self.cutter.open_step().accept_many(taken, last_packet);
             }
             self.declare_darkness();
@@ -317,7 +319,7 @@ impl<C: Cutter> FeedBuilder<C> {
                 || (source == TrafficSource::Tunnels && self.sources.may_have_mirror_in_tunnels());
             let stations = || if is_mirror { self.parser.way().inner_stations } else { Stations::of(frame) };
             if outcome.is_ok() {
-                self.sources.sides.handle_packets(1, || (*packet, time, stations()));
+                self.sources.sides.handle_packet(packet, time, stations());
             } else if self.sources.sides.has_silent_side() {
                 self.sources.sides.handle_other_frame(time, stations());
             }

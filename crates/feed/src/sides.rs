@@ -6,35 +6,34 @@
 //!
 //! Darkness needs only about a hundred packets a second of each, so the sides get a sample.
 
-use crosstap_packet::{Parsed, Stations};
+use crosstap_packet::{Frame, Parsed, Stations};
 use crosstap_slice::steady::PAUSE;
 use crosstap_slice::{Activity, LostDirection};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::darkness::{DARK, Darkness};
 
-/// Each takes 22 KiB. The busiest are the likeliest to be sampled first.
+/// Each takes 22 KiB. The busiest are the likeliest to come first.
 pub(crate) const MAX_SIDES: usize = 64;
-/// So many packets are sampled between two reviews for each side...
-const SAMPLES: u32 = 32;
-/// ...but at most so many, as while a side is overdue, since a flood on another may have crowded it out of the sample.
-const SEARCHING_SAMPLES: u32 = 1024;
+/// Each side has a packet sampled this often, however many the others have. No timer's period is a multiple of it.
+const SAMPLE: Micros = Micros::from_micros(7321);
+/// Samples that a side has not used can be made up for so long. So a light side has all its packets seen.
+const SAVED: Micros = Micros::from_millis(50);
+const SAMPLER_BITS: u32 = 10;
 /// A side is forgotten once so many reviews have found only others' frames.
 const IDLE_REVIEWS: u32 = 32;
 
+#[derive(Default)]
 pub(crate) struct Sides {
     sides: Vec<Side>,
-    /// Counts down to the next sampled packet.
-    until_sample: u32,
-    /// The mean distance between samples. It varies, or traffic that alternates would show one side only.
-    stride: u32,
-    random: u32,
-    wanted_samples: u32,
+    sampler: Sampler,
     /// Since the last review.
-    samples: u32,
-    packets: u64,
+    has_samples: bool,
     has_silent_side: bool,
 }
+
+/// Up to when each side has had its samples, by a hash of its addresses.
+pub(crate) struct Sampler(Box<[CaptureTime; 1 << SAMPLER_BITS]>);
 
 pub(crate) struct Side {
     pub stations: Stations,
@@ -49,44 +48,49 @@ pub(crate) struct Side {
     pub is_expected: bool,
 }
 
+impl Default for Sampler {
+    fn default() -> Sampler {
+        Sampler(Box::new([CaptureTime::ZERO; _]))
+    }
+}
+
+impl Sampler {
+    /// Whether the packet of a frame that begins with these addresses is a sample.
+    #[inline(always)]
+    pub fn takes(&mut self, addresses: &[u8; 12], time: CaptureTime) -> bool {
+        let word = u64::from_le_bytes(*addresses.last_chunk().expect("there are twelve"));
+        let last = &mut self.0[(word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SAMPLER_BITS)) as usize];
+        let is_due = time.wrapping_since(*last) >= SAMPLE;
+        if is_due {
+            std::hint::cold_path();
+            *last = last.saturating_add(SAMPLE).clamp(time.saturating_sub(SAVED), time);
+        }
+        is_due
+    }
+}
+
 impl Sides {
-    pub fn new() -> Sides {
-        Sides {
-            sides: Vec::new(),
-            until_sample: 1,
-            stride: 1,
-            random: 1,
-            wanted_samples: SAMPLES,
-            samples: 0,
-            packets: 0,
-            has_silent_side: false,
+    pub fn handle_packet(&mut self, packet: &Parsed, time: CaptureTime, stations: Stations) {
+        if self.sampler.takes(stations.as_bytes(), time) {
+            self.handle_sample(packet, time, stations.as_bytes());
         }
     }
 
-    /// So many packets may come before the next call of [`handle_packets`](Self::handle_packets). It is never zero.
+    /// The same, for the packet of an Ethernet frame.
     #[inline(always)]
-    pub fn until_sample(&self) -> usize {
-        self.until_sample as usize
-    }
-
-    /// Takes so many packets, of which `last` gives the last, with its time and its frame's addresses.
-    #[inline(always)]
-    pub fn handle_packets(&mut self, count: usize, last: impl FnOnce() -> (Parsed, CaptureTime, Stations)) {
-        self.packets += count as u64;
-        self.until_sample = self.until_sample.saturating_sub(count as u32);
-        if self.until_sample == 0 {
-            self.sample(last());
+    pub fn look_at(&mut self, frame: &Frame, packet: &Parsed) {
+        if let Some(addresses) = frame.data.first_chunk()
+            && self.sampler.takes(addresses, frame.time)
+        {
+            self.handle_sample(packet, frame.time, addresses);
         }
     }
 
     #[inline(never)]
-    fn sample(&mut self, (packet, time, stations): (Parsed, CaptureTime, Stations)) {
-        self.samples += 1;
-        if self.samples.is_multiple_of(2 * self.wanted_samples) {
-            self.stride = self.stride.saturating_mul(4).min(u32::MAX / 2);
-        }
-        self.random = self.random.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
-        self.until_sample = 1 + ((u64::from(self.random) * u64::from(2 * self.stride - 1)) >> 32) as u32;
+    fn handle_sample(&mut self, packet: &Parsed, time: CaptureTime, addresses: &[u8; 12]) {
+        let mut stations = Stations::default();
+        stations.note(addresses);
+        self.has_samples = true;
         let side = match self.sides.iter().position(|side| side.stations == stations) {
             Some(at) => &mut self.sides[at],
             None if self.sides.len() == MAX_SIDES || !stations.are_two() => return,
@@ -94,7 +98,7 @@ impl Sides {
         };
         side.idle_reviews = 0;
         side.darkness.handle_frame(time, true, || &side.activity);
-        side.activity.handle_packet(&packet, time);
+        side.activity.handle_packet(packet, time);
     }
 
     /// Whether it needs the mirrored frames without TCP.
@@ -114,11 +118,10 @@ impl Sides {
     /// Call it at the first frame of each window. A tap `is_symmetric` if it shows most connections both ways. Two
     /// stations that stop together then leave no connection without a direction.
     pub fn review(&mut self, now: CaptureTime, is_symmetric: bool) {
-        let (has_samples, has_room) = (std::mem::take(&mut self.samples) > 0, self.sides.len() < MAX_SIDES);
+        let (has_samples, has_room) = (std::mem::take(&mut self.has_samples), self.sides.len() < MAX_SIDES);
         self.sides.iter_mut().for_each(|side| side.idle_reviews += u32::from(has_samples));
         self.sides.retain(|side| side.idle_reviews < IDLE_REVIEWS || (has_room && side.lost_since.is_some()));
         self.has_silent_side = false;
-        self.wanted_samples = (SAMPLES * self.sides.len() as u32).clamp(SAMPLES, SEARCHING_SAMPLES);
         let is_busy = |side: &Side| side.darkness.has_crowd(now);
         let is_any_busy = self.sides.iter().any(is_busy);
         for at in 0..self.sides.len() {
@@ -137,16 +140,10 @@ impl Sides {
                 owes && now.saturating_since(activity.resumption.newest) < LostDirection::TOLD_WITHIN;
             let is_dark = !has_crowd && darkness.verdict(now, || activity).is_dark;
             self.has_silent_side |= owes && !has_crowd && !is_dark;
-            if owes && (PAUSE..DARK).contains(&silence) {
-                self.wanted_samples = SEARCHING_SAMPLES;
-            }
             *is_whole = has_crowd || (lost_since.is_some() && !is_dark);
             let begins = (is_other_busy && silence >= DARK).then(|| start_of_loss(darkness.last_frame, now));
             *lost_since = lost_since.or(begins).filter(|_| is_dark);
         }
-        let stride = std::mem::take(&mut self.packets) / u64::from(self.wanted_samples);
-        self.stride = stride.clamp(1, u64::from(u32::MAX / 2)) as u32;
-        self.until_sample = self.until_sample.min(2 * self.stride);
     }
 
     pub fn all(&self) -> &[Side] {

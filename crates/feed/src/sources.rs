@@ -56,7 +56,7 @@ impl Sources {
             tunnels_may_be_traffic: false,
             unreadable: BTreeMap::new(),
             destinations: Destinations::default(),
-            sides: Sides::new(),
+            sides: Sides::default(),
             lost_parts: LostParts::default(),
             inherited: BTreeSet::new(),
             review: (CaptureTime::ZERO, Verdict::SOUND),

@@ -49,6 +49,10 @@ impl Stations {
         stations
     }
 
+    pub fn as_bytes(&self) -> &[u8; 12] {
+        bytemuck::cast_ref(&self.0)
+    }
+
     /// Whether they have one sender, or one receiver.
     pub fn share_an_end(&self, other: &Stations) -> bool {
         self.0[0] == other.0[0] || self.0[1] == other.0[1]

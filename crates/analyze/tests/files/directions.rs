@@ -470,20 +470,6 @@ fn a_side_that_changes_in_a_short_gap_of_its_tap_is_missing_only_if_it_is_lost()
 }
 
 #[test]
-fn a_light_side_among_those_of_many_links_is_watched() {
-    let one = |at: u16| download(20_000 + at, i64::from(at) * 5000, 8, 50_000);
-    let [first, second] = asymmetric(&sorted(&[&Vec::from_iter((0..10_000).flat_map(one))]));
-    let link = |frame: &Frame| (client_port(frame) / 2 % 8) as u8;
-    let first = Vec::from_iter(
-        first
-            .iter()
-            .flat_map(|frame| on_link(link(frame), std::slice::from_ref(frame), |frame| frame.is_clients)),
-    );
-    let kept = lose(&first, |frame| !frame.is_clients && link(frame) == 3).0;
-    assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
-}
-
-#[test]
 fn a_tap_whose_router_is_replaced_in_a_long_outage_is_whole_afterwards() {
     let [.., frames] = heavier_loads();
     let [first, second] = asymmetric(&frames);

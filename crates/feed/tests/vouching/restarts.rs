@@ -245,3 +245,22 @@ fn a_new_agent_finds_a_direction_that_one_of_its_mirrors_lost_just_before_it_beg
         assert_eq!(last_lost_direction(later).is_some(), is_lost);
     }
 }
+
+#[test]
+fn a_side_is_watched_however_small_its_share_of_the_packets() {
+    for input in [Input::Pipe, Input::Interface, Input::Stretches] {
+        let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input };
+        let mut frames = two_sides(case, &(5000..12_000));
+        let heavy = |at: u64| Captured {
+            ms: at / 20,
+            link_type: link_type::ETHERNET,
+            data: segment(5, at as u8),
+            is_hosts: false,
+        };
+        frames.extend((0..20 * 18_000).map(heavy));
+        frames.sort_by_key(|frame| frame.ms);
+        let lost =
+            last_lost_direction(case.play(&mut case.feed(), &frames, 0..18_000)).expect("it is not noticed");
+        assert!((at(4800)..at(5000)).contains(&lost.start) && lost.end < at(15_500), "{input:?}: {lost:?}");
+    }
+}
