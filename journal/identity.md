@@ -87,6 +87,13 @@ The rest came from smaller faults, which the census made visible:
 Corrected clocks lost that, and failed the gate. Timing every flight's end would cost all connections time and change their mean. So only where the later tap merges, a sample that
 has ended is kept for its frame's end, and raises the maximum alone. The gate's error went from 30,209 ms to 20,009, against 27,352 in 0.8.0.
 
+## Stamps that swap neighbours
+
+A tester, who is a model, let the middle of three taps stamp each packet up to 0.5 ms late. On Linux TCP a sound link then lost 81 segments, and as many packets counted twice.
+A swapped original fills a hole, so it was listed as a retransmission, and its real retransmission at the first tap was matched with it. The middle tap's copy then seemed new.
+Such originals are no longer listed. With the first tap's stamps swapped, 102 packets counted twice, because a tap that shows a newer packet stops waiting for older ones.
+The census knows that it has stopped, so an older packet is now still a copy there. Both counts are 0. Taking every old packet at such a tap for a copy hid the retransmissions that a first mirror drops.
+
 ## What is left
 
 | Situation | What is known |
@@ -95,3 +102,4 @@ has ended is kept for its frame's end, and raises the maximum alone. The gate's 
 | Frames merged at one tap, behind an MTU black hole with probing | On Linux TCP, 49 of 60 such directions have null loss counts, although another tap shows the parts |
 | A mirror that drops 1 packet in 30 | `packets` was one too high in about 1 of 100 uploads, before the census |
 | A move to other taps, or sprayed layers | Up to 1 in 100 uploads has a wrong count, and up to 2.4 with uncorrected clocks |
+| A middle mirror that drops 1 to 20% of the packets | If it misses an original that is then lost, the link before it gets the loss: 7, 23 and 52 of 269 if it drops 1, 5 and 9% |

@@ -4,6 +4,7 @@ use crosstap_packet::Segment;
 
 use super::cause::Cause;
 use super::holes::HoleOpener;
+use crate::rtt::RttEstimate;
 
 /// How a segment's sequence range relates to what had been seen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +40,14 @@ impl SeqCoverage {
     pub fn shows_retransmission(&self, segment: &Segment) -> bool {
         let cause = self.opener.and_then(|opener| Cause::by_headers(segment, &opener));
         !(self.is_probe || self.unsure) && (self.repeated > 0 || cause == Some(Cause::Retransmitted))
+    }
+
+    /// Whether the segment fills a hole with its first transmission, which the next ones have overtaken.
+    pub fn shows_original(&self, segment: &Segment, rtt: RttEstimate) -> bool {
+        let cause = |opener| {
+            Cause::by_headers(segment, opener).unwrap_or_else(|| Cause::by_age(segment, opener, rtt, false))
+        };
+        self.repeated == 0 && self.opener.as_ref().map(cause) == Some(Cause::Reordered)
     }
 
     #[inline]

@@ -150,6 +150,18 @@ fn a_move_to_other_taps_seldom_changes_a_count() {
     assert_bounds(Scene::MoveToOneTap, [[0, 2], [2, 3], [0, 3]]);
 }
 
+#[test]
+#[should_panic(expected = "are wrong")]
+fn a_move_to_other_taps_changes_no_count() {
+    assert_bounds(Scene::MoveToOneTap, [[0, 0]; 3]);
+}
+
+#[test]
+#[should_panic(expected = "are wrong")]
+fn sprayed_layers_change_no_count() {
+    assert_bounds(Scene::Layers, [[0, 0]; 3]);
+}
+
 /// With bare headers a forwarded segment looks just like a retransmission.
 #[test]
 fn a_handover_seldom_changes_a_count() {

@@ -142,7 +142,10 @@ impl FullState {
             let ((sender, peer), has_frames) =
                 (self.pair(side), self.payloads[side as usize].has_longer_frames());
             sender.vantages.as_ref().is_some_and(|own| {
-                (own.doubts_packets(peer) && !own.is_one_layer(is_sprayed) && !own.all_show_each(sender))
+                (own.doubts_packets(peer)
+                    && !own.is_one_layer(is_sprayed)
+                    && !own.all_show_each(sender)
+                    && !own.has_whole_vantage(sender))
                     && own.volume_in_series(sender, peer, has_frames).is_none()
             })
         };

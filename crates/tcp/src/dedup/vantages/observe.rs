@@ -515,7 +515,21 @@ impl HalfConnection {
         }
         new_bytes =
             new_bytes.saturating_add((self.stream.counters().repeated_bytes - before.repeated_bytes) as u32);
-        let pending = vantages.list[sighting.at].pending_copies;
+        // The packet that overtook it here has made its vantage give up waiting for it.
+        let here = &vantages.list[sighting.at];
+        let may_be_overtaken = match segment.seq_len() {
+            0 => {
+                here.highest_ack().is_some_and(|ack| ack.is_after(segment.ack()))
+                    || here.stream.next.is_after(segment.seq())
+            }
+            _ => {
+                let is_shown_resend = followed.is_none() && own.repeated > 0 && new_bytes == 0;
+                own.shows_original(segment, context.rtt)
+                    || (is_shown_resend && here.pending_copies == 0 && vantages.has_one_route(self))
+            }
+        };
+        let is_given_up = may_be_overtaken && !is_new && vantages.has_given_up_copies(sighting.at);
+        let pending = vantages.list[sighting.at].pending_copies + u32::from(is_given_up);
         let copies = pending.min((!is_new && !is_credited).into());
         let pending = match sighting.is_newest() && !own.jumped && !sighting.is_renumbered && pending > 0 {
             // It has passed the packets that it awaited, but for retransmissions that were sent later.

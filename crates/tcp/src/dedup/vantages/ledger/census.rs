@@ -152,9 +152,20 @@ impl Vantages {
         (1..1 << census.len().min(MOST_SHARES)).filter_map(sum_of).fold(Volume::NONE, Volume::at_least)
     }
 
+    /// Whether all vantages were there from the start, and one has shown just what they have counted.
+    pub(in crate::dedup::vantages) fn has_whole_vantage(&self, sender: &HalfConnection) -> bool {
+        let counted = Volume { repeats: 0, ..self.counted(sender, None) };
+        !self.has_latecomers() && self.read_census(sender).is_some_and(|census| census.contains(&counted))
+    }
+
     /// Whether a vantage has missed the direction's start.
     pub(in crate::dedup::vantages) fn has_latecomers(&self) -> bool {
         self.recount.as_ref().is_some_and(|own| own.latecomers != VantageSet::default())
+    }
+
+    /// Whether a vantage has neither shown some packets nor awaits them.
+    pub(in crate::dedup::vantages) fn has_given_up_copies(&self, at: usize) -> bool {
+        self.recount.as_ref().and_then(|own| own.census.get(at)).is_some_and(|own| own.packets < 0)
     }
 
     fn has_shown_fin(&self, own: &Vantage, sender: &HalfConnection) -> bool {

@@ -84,10 +84,22 @@ impl Vantages {
         let passed = (0..self.list.len())
             .filter(|&other| is_sure && other != at && has_passed(&self.list[other]))
             .collect();
+        // An overtaken original would be matched with its own retransmission.
+        let (here, is_overtaken) = (&self.list[at], own.shows_original(segment, context.rtt));
+        if is_overtaken && !here.has_bare_headers() {
+            return Some(VantageSet::default());
+        }
+        // Only its hole's age shows a bare one. But taps ahead that have got as far would have shown a retransmission by now.
+        let is_level =
+            |other: &Vantage| other.ttl <= here.ttl || !here.stream.next.is_after(other.stream.next);
+        let is_overtaken = is_overtaken && self.active().all(is_level);
         self.edit_resends(|resends, list| {
             let is_copy = resends.follow(list, at, segment);
             resends.expire(sender.stream.next, segment.short_time(), context.lag);
-            (!is_copy).then(|| resends.add(list, at, segment, is_repeat, passed))
+            (!is_copy).then(|| match is_overtaken {
+                true => VantageSet::default(),
+                false => resends.add(list, at, segment, is_repeat, passed),
+            })
         })
     }
 
@@ -110,7 +122,7 @@ impl Vantages {
     }
 
     /// Whether each packet passes all the vantages once.
-    fn has_one_route(&self, sender: &HalfConnection) -> bool {
+    pub(in crate::dedup::vantages) fn has_one_route(&self, sender: &HalfConnection) -> bool {
         (self.series_score.is_proof() && self.duplicates.is_none() && self.join().is_none())
             && (self.list.len() <= VantageSet::CAPACITY && !sender.has(SeenFlags::SPRAYED))
             && self.extras.as_ref().is_none_or(|extras| extras.former_ttls.is_empty())
