@@ -13,7 +13,6 @@ mod client;
 mod direct;
 mod handshake;
 mod link;
-mod outdated;
 mod pool;
 mod relay;
 mod revoke;

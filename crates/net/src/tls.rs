@@ -26,7 +26,7 @@ use crate::stream::{LIST_BYTES, SMALL_BYTES, TlsStream};
 use crate::trust::{
     End, FarEnd, Herald, Refusal, RevocationScope, Revocations, Trust, TrustFiles, clock_s, denied,
 };
-use crate::{Service, TlsLink, direct, handshake, outdated};
+use crate::{Service, TlsLink, direct, handshake};
 
 const HANDSHAKE_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
@@ -217,11 +217,6 @@ impl Tls {
             let stream = TlsAcceptor::from(keys.server.clone()).accept(tune(socket)?).await?;
             let ((caller, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, TlsStream::from(stream));
             let (identity, protocol) = (caller.party.clone(), stream.get_ref().1.alpn_protocol());
-            if let Some(&(_, refusal)) =
-                outdated::PROTOCOLS.iter().find(|(old, _)| Some(old.as_bytes()) == protocol)
-            {
-                return Err(outdated::turn_away(&identity, stream, refusal).await);
-            }
             let service =
                 Service::ALL.into_iter().find(|service| Some(service.protocol().as_bytes()) == protocol);
             let service = service.ok_or_else(|| denied(format!("{identity} named no service")))?;

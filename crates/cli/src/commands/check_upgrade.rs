@@ -58,17 +58,12 @@ struct PrintedStatus {
     taps: Vec<PrintedTap>,
     nodes: Vec<PrintedNode>,
     restart_obstacle: Option<String>,
-    /// Releases before 0.7.0 print none, and theirs do not expire.
-    #[serde(default)]
     certificates: Vec<CertificateStatus>,
-    /// Releases before 0.7.0 print none.
-    #[serde(default)]
     outcomes: PrintedOutcomes,
-    #[serde(default)]
     overdue_records: u64,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Deserialize)]
 struct PrintedOutcomes {
     outbox_wait_us: Option<u64>,
 }
@@ -258,7 +253,7 @@ mod tests {
                 nodes: (1..=4).map(node).collect(),
                 restart_obstacle: None,
                 certificates: Vec::new(),
-                outcomes: PrintedOutcomes::default(),
+                outcomes: PrintedOutcomes { outbox_wait_us: None },
                 overdue_records: 0,
             },
             notes: vec![HoldNote {

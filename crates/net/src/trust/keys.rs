@@ -14,7 +14,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 
-use crate::{Service, outdated};
+use crate::Service;
 
 /// A time at which every certificate is valid. rustls checks them as of then, since it would go by this host's clock
 /// alone. [`Trust::judge`](super::Trust::judge) checks the expiry.
@@ -77,9 +77,7 @@ impl TlsKeys {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain(), key())?;
-        let outdated = outdated::PROTOCOLS.map(|(name, _)| name.into());
-        server.alpn_protocols =
-            Service::ALL.map(Service::protocol).into_iter().chain(outdated).map(Vec::from).collect();
+        server.alpn_protocols = Service::ALL.map(Service::protocol).into_iter().map(Vec::from).collect();
         server.send_tls13_tickets = 0;
         Ok(TlsKeys {
             credentials: credentials.clone(),
