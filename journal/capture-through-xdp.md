@@ -35,7 +35,7 @@ The programs are assembled in Rust, by the assembler that the rings' filter had.
 
 ## What failed
 **Frames can miss XDP.** `tc mirred ingress` puts them straight into the stack, where only the host's own were expected. The first check took another host's frame at the socket, during a lease, as proof. A model that tested it ran tcpdump meanwhile, and lost 28,010 frames unmarked.
-Now one socket counts all arrivals and the gate all that it passes. The excess is a gap, and the agent changes to the rings. A frame that is lost between the two, which is a gap itself, hides one that misses the gate.
+Now one socket counts all arrivals and the gate all that it passes. The excess is a gap, and the agent changes to the rings. A frame that is lost between the two hides one that misses the gate, until it is written off after 200 to 400 rounds.
 
 **A veth counts a full queue only at its sender**, once it has a program. The agent reads that end's `tx_dropped`.
 
@@ -51,6 +51,7 @@ So the recorder branches on each header's length, and uses no stack. That still 
 | The monotonic clock instead of TAI, with the offset from the coarse clocks | 1 ns here. TAI's own function had 9 on an EPYC with Safe RET |
 | Ask for a link without IPv6's counters | Their sum over all CPUs was the largest part of a round's 30 ns a packet on that EPYC. Not timed again |
 | [Take plain TCP's length from IP](experiments/xdp-stated-length.patch), on 7522e8cf | Left out. The helper has 2 to 3 ns, and padded frames would get wrong lengths |
+| Test only 10 of the 24 EtherTypes under most labels | Nothing, in three alternating runs |
 | Touch a new chunk at once, reuse the oldest first, other prefetch distances | Nothing, on the EPYC |
 
 `bench --wire` at 400,000 frames a second gave these, in ns a frame, for 7522e8cf without `CAP_PERFMON`. The runs alternate, on four cores at a load average of 100 with under 0.1% steal.

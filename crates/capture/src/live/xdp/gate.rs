@@ -15,6 +15,7 @@ use libc::{
     BPF_XOR,
 };
 
+use super::bypass::Tallies;
 use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16, load_bounds};
 use crate::live::bpf::Operand::{In, Number};
 use crate::live::bpf::{
@@ -178,12 +179,12 @@ impl Board {
         program
     }
 
-    /// How many more frames have reached the stack than the gate has passed. Those cannot have come through it.
-    pub fn bypassed(&self) -> u64 {
+    /// How many frames have reached the stack, and how many the gate has passed.
+    pub fn tallies(&self) -> Tallies {
         // A frame is counted as passed before it arrives.
-        let [arrived, passed]: [u64; 2] =
+        let [arrived, passed] =
             [ARRIVED, PASSED].map(|at| (0..self.cpus).map(|cpu| self.read_desk(cpu, at)).sum());
-        arrived.saturating_sub(passed)
+        Tallies { arrived, passed }
     }
 
     fn read_desk(&self, cpu: usize, at: i16) -> u64 {

@@ -1,6 +1,7 @@
 //! Capture through XDP, which copies a received frame's headers in the driver, before the kernel has spent anything on it.
 //! See journal/capture-through-xdp.md.
 
+mod bypass;
 mod gate;
 mod keeper;
 mod lane;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use libc::c_int;
 
+use self::bypass::Bypass;
 pub(super) use self::gate::LEASE;
 use self::gate::SEATS;
 use self::keeper::Keeper;
@@ -34,7 +36,7 @@ pub(super) struct Xdp {
     /// One for each CPU.
     pub lanes: Vec<Lane>,
     offset_ns: u64,
-    bypassed: u64,
+    bypass: Bypass,
     is_bypassed: bool,
     began: Instant,
 }
@@ -52,7 +54,7 @@ impl Xdp {
             keeper: Keeper::start(&port, seat, index)?,
             memory: Arc::clone(&pool.memory),
             lanes: (0..port.cpus).map(|cpu| Lane::new(&pool, cpu)).collect(),
-            bypassed: port.board.bypassed(),
+            bypass: Bypass::new(port.board.tallies()),
             is_bypassed: false,
             began: Instant::now(),
             port,
@@ -66,8 +68,7 @@ impl Xdp {
         let before_ns = std::mem::replace(&mut self.offset_ns, clock_offset_ns());
         let dropped: u64 =
             self.lanes.iter_mut().map(|lane| lane.look(&self.port.board, now_ns, self.offset_ns)).sum();
-        let bypassed = self.port.board.bypassed().saturating_sub(self.bypassed);
-        self.bypassed += bypassed;
+        let bypassed = self.bypass.handle_look(self.port.board.tallies());
         // The first may only have been on their way when the gate came.
         self.is_bypassed |= bypassed > 0 && self.began.elapsed() > Duration::from_secs(1);
         (dropped + bypassed, before_ns != self.offset_ns)
