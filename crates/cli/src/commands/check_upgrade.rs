@@ -326,7 +326,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "it is called safe")]
     fn nor_may_it_in_the_first_seconds_of_an_outage() {
-        let status = r#"{"ready": true, "shards": 8, "committed_us": 0, "taps": [], "outbox_files": 7,
+        let status = r#"{"certificates": [], "overdue_records": 0, "outcomes": {}, "ready": true, "shards": 8, "committed_us": 0, "taps": [], "outbox_files": 7,
             "nodes": [{"name": "n1", "voter": true, "up": true}]}"#;
         let status: PrintedStatus = serde_json::from_str(status).unwrap();
         assert!(!status.obstacles_to_stopping().is_empty(), "it is called safe");
