@@ -21,11 +21,19 @@ struct Series {
     late_us: Box<dyn Fn(usize, i64) -> i64>,
     /// Whether b shows a download's packet, given such a number.
     middle_shows: fn(u16, i64) -> bool,
+    /// Whether b misses a frame all the same.
+    middle_misses: fn(&Frame, i64) -> bool,
 }
 
 impl Series {
     fn new(is_routed: bool) -> Series {
-        Series { is_routed, segments: 3, late_us: Box::new(|_, _| 0), middle_shows: |_, _| true }
+        Series {
+            is_routed,
+            segments: 3,
+            late_us: Box::new(|_, _| 0),
+            middle_shows: |_, _| true,
+            middle_misses: |_, _| false,
+        }
     }
 
     fn frames(&self, place: usize) -> Vec<Frame> {
@@ -37,6 +45,7 @@ impl Series {
             (lost.time_us, lost.data[18]) = (lost.time_us - 250_000, 0xff);
             frames.extend((place > 0).then_some(lost));
             frames.retain(|frame| place != 1 || (self.middle_shows)(at, dice(frame)));
+            frames.retain(|frame| place != 1 || !(self.middle_misses)(frame, dice(frame)));
             frames
         };
         let mut frames = Vec::from_iter((0..DOWNLOADS).flat_map(one));
@@ -131,4 +140,37 @@ fn a_route_that_goes_round_the_middle_tap_is_a_link() {
         let series = Series { middle_shows: |at, _| at % 4 != 0, ..jittering(is_routed, 1, 150) };
         assert_eq!(series.losses().0, expected);
     }
+}
+
+/// The middle mirror drops about 1, 5, 9 or 17% of the data, which is too little for a sampled one.
+fn leaky() -> [Series; 4] {
+    fn drops<const PERMILLE: i64>(frame: &Frame, dice: i64) -> bool {
+        frame.wire_len > 1000 && dice < PERMILLE
+    }
+    let all = [drops::<10>, drops::<50>, drops::<90>, drops::<170>];
+    all.map(|middle_misses| Series { segments: 40, middle_misses, ..Series::new(true) })
+}
+
+#[test]
+#[should_panic(expected = "a sound link is named")]
+fn records_name_no_sound_link_before_a_mirror_that_drops_a_few_packets() {
+    let (_, named) = leaky()[3].losses();
+    assert!(named.keys().all(|&(_, down)| down == 0), "a sound link is named: {named:?}");
+}
+
+#[test]
+#[should_panic(expected = "a sound link has loss")]
+fn a_sound_link_has_no_loss_before_a_mirror_that_drops_a_few_packets() {
+    for (listed, _) in leaky().iter().map(Series::losses) {
+        assert!([None, Some(0)].contains(&listed["cb"]), "a sound link has loss: {listed:?}");
+        assert!(listed["ba"].is_none_or(|lost| (360..=400).contains(&lost)), "{listed:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a link is not listed")]
+fn a_route_that_flaps_round_the_middle_tap_is_a_link() {
+    let middle_misses = |frame: &Frame, _| frame.time_us / 400_000 % 2 == 0;
+    let (listed, _) = Series { segments: 10, middle_misses, ..Series::new(true) }.losses();
+    assert!(listed.contains_key("ca"), "a link is not listed: {listed:?}");
 }
