@@ -230,6 +230,7 @@ These mechanisms are gone too, though entries that still hold speak of them:
 |---|---|---|
 | Folding | [Analyze](analyze.md), [the open batch](open-batch.md), [milestones](milestones.md), [long batches](long-batches.md), [the nodes' CPU time](node-cpu-time.md) | [Trains](spans.md), which lose nothing |
 | Credit, which limited what taps sent | [Commits and failover](commit-and-failover.md), [recovery on full links](recovery-traffic.md), [giving up on a tap](giving-up-on-a-tap.md), [the tap agent](tap-agent.md) | [Turns](turns.md) |
+| The stock of slices, and fewer turns for late heartbeats | [Turns](turns.md), [21 nodes on one machine](21-nodes-on-one-machine.md) | [A node's link](link-budget.md) |
 | One commit at a time | [Commits and failover](commit-and-failover.md) | [Commits in flight](commits-in-flight.md) |
 | Load shedding by a slow node | [Recovery on full links](recovery-traffic.md), [long batches](long-batches.md), [the simulator](simulator.md) | [Capacity](capacity.md) |
 | Guessing at a capture's late start or early end | [Grouping files](grouping-files.md), [clock offsets](clock-offsets.md), [many files](many-files.md) | [Capture spans](capture-spans.md) |

@@ -129,7 +129,8 @@ impl Replication {
         let usual = self.usual(cx);
         let is_pending = |attempt: &StoreAttempt| {
             let factor = SLOW_FACTOR * (attempt.bytes / usual.bytes.max(1)).clamp(1, MOST_SIZE_FACTOR);
-            let wait = (cx.link.store_wait() + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND)
+            let wait = (cx.link.store_wait(attempt.node != cx.me)
+                + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND)
                 .max(factor * usual.took);
             !attempt.failed && cx.now < attempt.since + wait && cx.cluster.member(attempt.node).up
         };

@@ -167,8 +167,8 @@ impl LinkBudget {
     }
 
     /// How long a small store may take before another disk is tried too. A narrow link is the likelier cause.
-    pub fn store_wait(&self) -> Micros {
-        if self.is_narrow() { NARROW_STORE_WAIT } else { STORE_WAIT }
+    pub fn store_wait(&self, is_remote: bool) -> Micros {
+        if is_remote && self.is_narrow() { NARROW_STORE_WAIT } else { STORE_WAIT }
     }
 
     /// Whether an upload of `bytes` may join those under way, whose sizes are `busy`.

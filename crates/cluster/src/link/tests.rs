@@ -76,6 +76,21 @@ fn neither_one_taps_bad_link_nor_a_pause_of_the_node_passes_for_a_tight_link() {
 }
 
 #[test]
+fn over_a_tight_link_commits_uploads_and_second_tries_wait_but_not_for_the_own_disk() {
+    let mut rig = Rig::new();
+    (0..9).for_each(|_| rig.budget.end_upload(1000, true));
+    let waits = |Rig { budget, now, .. }: &mut Rig| {
+        budget.begin_upload(*now);
+        let commits = [SECOND, LONGEST_MERGE].map(|storing| !budget.admits_commit(storing));
+        let uploads = [*now, *now + UPLOAD_GAP].map(|now| !budget.admits_upload(&[1000], 1000, now));
+        (commits, uploads, [true, false].map(|is_remote| budget.store_wait(is_remote) / SECOND))
+    };
+    assert_eq!(waits(&mut rig), ([false; 2], [false; 2], [1, 1]));
+    rig.run(5, 2);
+    assert_eq!(waits(&mut rig), ([true, false], [true, false], [3, 1]));
+}
+
+#[test]
 fn a_long_link_keeps_what_its_round_trips_need() {
     let mut rig = Rig::new();
     (0..200).for_each(|_| rig.budget.end_turn(0, 0, 100 * MILLISECOND, rig.now));
