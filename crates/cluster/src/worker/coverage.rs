@@ -35,7 +35,7 @@ pub enum Leave {
     None,
     /// The tap has lost time.
     Behind { until: CaptureTime },
-    /// The tap keeps time, and has the slices before `until`. Only a shard to which it still owes time goes on without them, and
+    /// The tap keeps time, and has the slices before `until`. Only a node to which it still owes time goes on without them, and
     /// only while the debt is within `most_owed`. So a tap that gains no ground is waited for again.
     Paying { until: CaptureTime, most_owed: Micros },
 }
@@ -83,6 +83,9 @@ pub struct Coverage {
     passed: CaptureTime,
     /// By tap. It is empty while there is none.
     pub leaves: Arc<[Leave]>,
+    /// By tap: whether it owed time to any of the node's shards when those were given. A tap sends its oldest slices first, so
+    /// a shard to which it owes nothing would otherwise wait until it has paid all the others.
+    pub debtors: Arc<[bool]>,
 }
 
 impl Coverage {
@@ -99,6 +102,12 @@ impl Coverage {
     /// As of the last step.
     pub fn debts(&self) -> impl Iterator<Item = (TapId, CaptureTime)> {
         debts(&self.ack_states)
+    }
+
+    /// Whether the tap has yet to send time that the shard has passed.
+    pub fn is_owed_by(&self, taps: &[Tap], tap: usize) -> bool {
+        tap < self.received.len()
+            && self.settled(&taps[tap], tap).is_some_and(|settled| settled < self.passed)
     }
 
     /// Below the shard's position only if the tap owes time.
@@ -182,7 +191,9 @@ impl Coverage {
         let has_begun = || reach > taps[tap].from || joins_others(taps, &taps[tap]);
         Some(match self.leaves.get(tap) {
             Some(&Leave::Behind { until }) if has_begun() => reach.max(until),
-            Some(&Leave::Paying { until, most_owed }) if reach < self.passed => {
+            Some(&Leave::Paying { until, most_owed })
+                if reach < self.passed || self.debtors.get(tap) == Some(&true) =>
+            {
                 reach.max(until.min(reach + most_owed))
             }
             _ => reach,

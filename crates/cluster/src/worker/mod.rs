@@ -151,7 +151,14 @@ impl Workers {
                 self.tables = TableBudget::new(shard_bytes, self.threads, sizes);
             }
             Job::Leaves(leaves) => {
-                self.shards.values_mut().for_each(|shard| shard.coverage.leaves = leaves.clone());
+                // Deferred shards are paid last, and so say nothing of the others.
+                let prompt =
+                    || self.shards.range(..self.tiers.first_deferred).map(|(_, shard)| &shard.coverage);
+                let owes = |tap| prompt().any(|coverage| coverage.is_owed_by(&self.taps, tap));
+                let debtors: Arc<[bool]> = (0..leaves.len().min(self.taps.len())).map(owes).collect();
+                for shard in self.shards.values_mut() {
+                    (shard.coverage.leaves, shard.coverage.debtors) = (leaves.clone(), debtors.clone());
+                }
                 self.leaves = leaves;
                 self.find_ready();
             }

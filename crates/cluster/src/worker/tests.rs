@@ -100,6 +100,28 @@ fn pass_minute(worker: &mut Workers, minute: u64) {
     while worker.work() {}
 }
 
+/// The tap sends that shard's later slices only after all that it owes to the others.
+#[test]
+fn a_shard_to_which_a_paying_tap_owes_nothing_goes_on_until_the_others_are_paid_too() {
+    let (mut worker, at) = (worker(&[CaptureTime::ZERO; 2]), CaptureTime::from_secs);
+    let mut positions_after = |quiet: &[(u16, u64, u64)], leave| {
+        for &(shard, from_s, to_s) in quiet {
+            let (shard, covers) = (ShardId(shard), at(to_s) - at(from_s));
+            let parts =
+                vec![Part { shard, covers, gaps: Default::default(), slice: Bytes::new(), packets: 0 }];
+            let data = Data { step_start: at(from_s), settled: CaptureTime::ZERO, parts };
+            worker.handle(Job::Data { tap: 0, incarnation: 1, data });
+        }
+        worker.handle(Job::Leaves([leave].into()));
+        while worker.work() {}
+        Vec::from_iter(worker.shards.values().map(|shard| shard.position))
+    };
+    let paying = |until_s| Leave::Paying { until: at(until_s), most_owed: MINUTE };
+    assert_eq!(positions_after(&[(0, 0, 2), (1, 0, 2)], Leave::Behind { until: at(20) }), [at(20); 2]);
+    assert_eq!(positions_after(&[(1, 2, 20)], paying(30)), [at(30); 2]);
+    assert_eq!(positions_after(&[(0, 2, 30), (1, 20, 30)], paying(40)), [at(30); 2], "it has paid");
+}
+
 #[test]
 fn making_a_commit_counts_as_being_busy() {
     let mut worker = worker(&[CaptureTime::ZERO]);
