@@ -55,3 +55,27 @@ The simulator's links lose nothing, so it tests only the other rules. Each row h
 | **Down to a quarter** | 0 | 0 | 28.6 |
 
 With one sender in ten, a node waited for slices that its link had room for, and its capacity was cut to 42% for that. Seven separate machines at full load had shown the same idle link.
+
+A quarter still left 2 of 18 seeds up to 0.4 s late. A node whose live slices were behind gave both of its turns to the backlog, which now has one in four. Seeds 0 to 4 were run again, and pass.
+
+## Shards that were paid too soon
+In one run a node committed every 2 s, and yet one of its shards stood for 26 s at the moment of the taps' return. The node was fenced for that, and 2,223 records were late.
+A tap that has no more packets for a shard says so at once, up to the present. That shard was then owed nothing, and so waited for the tap's next slice, which comes after all that it owes to the others.
+That is from the code and a unit test, since the run's logs do not name the shard. Now all of a node's shards go on while the tap owes any of them.
+
+## Every run
+The first build lacked that change.
+
+## What remains
+Roll-ups read a minute's summaries back every 10 s, unpaced. Over a tight link that costs all commits 2 to 3 s each time. They are put off only while the link is full.
+
+These expected failures on overloaded links were run again in the simulator:
+
+| Test | Cause | Attempt |
+|---|---|---|
+| `full_links_carry_each_copy_once`: 1.51 bytes for one | A copy that crawls over one full link looks like a slow disk | Waiting 20 s while the own link is saturated gave 1.37. Doing so while copies queue up passed. But commits then moved in such fits that narrow links paused no shard |
+| `shards_are_paused_before_a_buffer_overflows_although_commits_move_in_fits` | A pause needs commits in each sixth of two minutes, since a fault looks like a stand | Thirds in place of sixths changed nothing |
+| `links_that_are_too_narrow_for_the_traffic_make_records_late_but_not_partial`: 291 partial in seed 0 | A tap cannot tell whose link slows its turn, and the node takes the blame only once copies queue up | Taking it whenever any copy is slow cleared seeds 0 and 1, and left 141 in seed 2. It would also excuse narrow taps at full load, where every copy is slow |
+| `no_record_of_two_taps_is_partial_just_after_a_nodes_link_has_filled` | The same | It still failed, also when the blame was kept for 20 s longer |
+
+The README's other rows on overload and late records still fail too. Their causes are not a node's link, and nothing new was tried for them.
