@@ -43,7 +43,9 @@ fn a_table_gets_once_each_row_that_its_rules_keep() {
         for cursor in ["first", "second"] {
             ship(&format!("--name {cursor}-{name}"));
             server.sql(&format!("OPTIMIZE TABLE flows.{name} FINAL"));
-            assert_eq!(server.sql(&format!("SELECT count() FROM flows.{name}")), rows, "{rules}");
+            let held = || server.sql(&format!("SELECT last_seen, _part FROM flows.{name} ORDER BY 1"));
+            let count = server.sql(&format!("SELECT count() FROM flows.{name}"));
+            assert_eq!(count, rows, "{rules}, after the {cursor} cursor:\n{}", held());
         }
     }
 }
