@@ -3,7 +3,6 @@ mod compression;
 mod formats;
 #[cfg(target_os = "linux")]
 mod live;
-mod public;
 mod time;
 #[cfg(target_os = "linux")]
 mod xdp;

@@ -1,4 +1,6 @@
 //! Other projects' test captures, against the packet and byte counts that tshark gives.
+//!
+//! It needs a process of its own, since the live tests name tunnel ends for theirs.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
