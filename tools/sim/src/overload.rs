@@ -170,6 +170,29 @@ fn overload(limit: Limit, until_s: u64, inspect: impl FnOnce(&Run)) {
 }
 
 #[test]
+fn a_tap_may_owe_time_while_shards_are_paused_and_return() {
+    const END_S: u64 = 760;
+    let setup = setup(END_S, 130, |scenario| scenario.tuning.usable_bytes = 2 << 20);
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.load(Limit::Processor, 1.5);
+    let mut paused_in_debt = std::collections::BTreeSet::new();
+    run.until(400);
+    for second in 400..END_S - 30 {
+        if second == 460 {
+            run.load(Limit::Processor, 0.3);
+        }
+        if second % 50 == 0 {
+            run.fault(Kind::TapStall, 18);
+        }
+        run.until(second + 1);
+        paused_in_debt.extend((!run.world.raft.cluster.owed.is_empty()).then(|| run.paused()));
+    }
+    assert!(paused_in_debt.len() > 2, "{paused_in_debt:?}");
+    run.finish();
+}
+
+#[test]
 fn with_too_little_processor_half_of_all_connections_are_whole_and_punctual_after_eight_minutes() {
     overload(Limit::Processor, STEADY_S + 600, |run| {
         let share = run.share_whole_and_punctual(STEADY_S + 480, STEADY_S + 600);

@@ -133,6 +133,9 @@ impl Summaries {
             BTreeSet::from_iter(records.iter().filter(|record| is_hurt(record)).map(|record| key_of(record)));
         let of_keys = records.iter().copied().chain(right).filter(|record| keys.contains(&key_of(record)));
         let hurt = connections(of_keys);
+        // A tap's connections are left out while it owes time, also if it turns out to have no late packets of theirs.
+        let left_out =
+            connections(right.iter().filter(|record| waits.iter().any(|wait| wait.leaves_out(record))));
         let hurt_in = |minute: u64| {
             let runs = move |pieces: &&Vec<&Record>| {
                 pieces.iter().any(|piece| layout::minute_of(piece.first_seen) <= minute)
@@ -156,6 +159,8 @@ impl Summaries {
             let found = differences_in_totals(
                 totals.map(Option::unwrap_or_default),
                 &Vec::from_iter(hurt_in(minute)),
+                left_out.iter().filter(|pieces| layout::minute_of(pieces[0].first_seen) == minute).count()
+                    as i64,
                 schedule,
             );
             differences.extend(found.into_iter().map(|difference| format!("{time} has {difference}")));
@@ -164,9 +169,7 @@ impl Summaries {
             let links = one.minutes.values().flat_map(|minute| minute.summary.tables.links.rows());
             links.map(|(_, link)| link.lost.0).sum::<i64>()
         });
-        // The links lack what is left out, and so are a tap's connections while it owes time.
-        let left_out =
-            connections(right.iter().filter(|record| waits.iter().any(|wait| wait.leaves_out(record))));
+        // The links lack what is left out.
         let slack = held_by(hurt.iter().chain(&left_out))[Traffic::LOST_BETWEEN_TAPS];
         differences
             .extend(((own - wanted).abs() > slack).then(|| format!("links have lost {own}, not {wanted}")));
@@ -327,6 +330,7 @@ impl Summaries {
 fn differences_in_totals(
     [own, wanted]: [Aggregate; 2],
     hurt: &[&Vec<&Record>],
+    left_out: i64,
     schedule: &Schedule,
 ) -> Vec<String> {
     let mut differences = Vec::new();
@@ -344,7 +348,8 @@ fn differences_in_totals(
     paths[asymmetric].0 -= swapped;
     let mut counts = own.handshakes.iter().zip(&wanted.handshakes).chain(own.paths.iter().zip(&paths));
     // Each hurt connection is there twice, as it was found and as it should be.
-    if counts.any(|(own, wanted)| 2 * (own.0 - wanted.0).abs() > hurt.len() as i64) {
+    if counts.any(|(own, wanted)| 2 * (own.0 - wanted.0).max(wanted.0 - own.0 - left_out) > hurt.len() as i64)
+    {
         let [own, wanted] = [own, wanted].map(|all| (all.handshakes, all.paths));
         differences.push(format!("the handshakes and paths {own:?}, not {wanted:?}"));
     }
