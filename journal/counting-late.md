@@ -49,3 +49,61 @@ One shard of full load, 140 taps, a stall of 20 s, in a model. Cells give one ta
 | A piece's only packet is a late copy at a remembered tap | It had no taps, and the summaries dropped it |
 | Three pieces close during one debt, under a short idle timeout | The second burst of late packets began a new connection |
 | Ports are reused beside a refused attempt | The attempt took the other connection's late packets |
+| A piece of late packets begins before the first piece | The joined row kept `resumed_from`, in 48 of 63,567 rows after one stall |
+
+## Against the rival
+
+The rival keeps waiting, and spares the open connections whose keys are in the shard's queued slices. It is `experiments/spare-queued-keys.patch`, on 167ff947.
+That patch stores nothing, so a failover would lose packets.
+
+All runs shared one machine with a load of 50 to 150, and had no stolen time. The figures of 0.8.0 are from the prototype's day.
+
+`flap.py length=20`: 3 nodes, 140 taps, 50,000 packets a second. One tap stalls for 20 s of every minute.
+
+| | Later pieces | Partial | `own_taps` | Differ from a run without faults | Commits trail | Worst delay |
+|---|--:|--:|--:|--:|--:|--:|
+| Wanted | under 150 | 35% | 1.5% | | | |
+| 0.8.0 | 2,946 | 30% | 0.3% | | | |
+| Rival | 332 | 23.2% | 0.30% | 1.49% | 21.8 s | 25.3 s |
+| Counting late, 6c8dc062 | 37 | 31.6% | 0.77% | 0.32% | 7.1 s | 23.5 s |
+| Counting late, 908761d0 | 36 | 31.6% | 0.79% | 0.33% | 6.9 s | 23.3 s by `status` |
+
+`convoy.py`: one node on one core, beside a nearly idle tap that stalls for 20 s of every minute.
+
+| | Packets a second | Busy between stalls | Late records | Worst delay | Commits trail |
+|---|--:|--:|--:|--:|--:|
+| 6c8dc062, no stall, to choose the load | 1 M | 48% | 0 | 19.8 s | 2.5 s |
+| 6c8dc062, ended after 50 s as too light | 1.65 M | 60% | 0 | 24.5 s | 6.3 s |
+| 6c8dc062 | 2.25 M | 72–82% | 0 of 46.6 M | 25.8 s | 9.2 s |
+| Rival | 2.25 M | 59–68% before the first | 24.4 M of 41.6 M | 61.6 s | 45.2 s |
+| 908761d0, on a quieter machine | 2.25 M | 62–78% | 0 of 46.8 M | 25.4 s | 8.2 s |
+
+The rival marks fewer records, but the backlog stays, and a busy node never recovers from it. Counting late is kept.
+
+## Other runs
+
+| Run | Result |
+|---|---|
+| `slow.py`, 8 s and 3 s, 6c8dc062; 8 s, 908761d0 | No partial record |
+| `owed.py`, 6c8dc062: the leader, a node, all nodes and the agent die during four stalls | No record late or whole and wrong, and every counted packet exported once. 6,658 later pieces, for 6,511 without faults |
+| Seeds 0 to 119 of the 7 families, before landing | 4 of 840 failed, all with changed timeouts. The checkers now allow for that |
+| 150 new seeds of each family from 310,000, before landing, without `checked` | 8 of 1,050 failed. In 6 one connection counted once more or less. 2 were the checkers' faults |
+| 150 from 420,000, `checked`, 88be8d33 | 3 of 1,050 failed. In 2 one connection counted twice, and in one the links lost a packet more, under changed timeouts |
+
+No seed lost or doubled a packet, had a whole record that was wrong, or a late one.
+
+## Still open
+
+**A connection can count twice.** It has begun anew at a punctual tap, after what looked like a silence, before the late packets come that tie it to its earlier piece.
+To mend that, an open first piece would have to become a later one, and take back its count. To let it take all late packets with its ISN instead would join
+the lone SYNs that are rightly apart. The reverse happens too: a connection whose reset came late stays dormant, and its stragglers resume it.
+
+**A stall in a SYN burst takes nodes over their memory.** The cause is not found. Late SYNs fill the tables sooner, since they cannot be brief, and their keys are in a hash map
+that the allocator holds beside the tables' pages. Peaks in MiB, with one of four taps stopped for 20 s:
+
+| `memory`, burst | 03466d97 | 908761d0 |
+|---|--:|--:|
+| 96, 60,000 a second | 85–89 | 97–100 |
+| 96, 120,000, no stall | 92–94 | 93–99 |
+| 128, 60,000 | | 116–117 |
+| 160, 200,000 | 138–145 | 162–171 |

@@ -15,6 +15,8 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Handshake, PartialReason, Record};
 use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, Micros, SECOND};
 
+use rustix::process::Signal;
+
 use crate::harness::*;
 use crate::live_pipe::LivePipe;
 
@@ -344,15 +346,17 @@ fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
 fn a_tap_is_not_retired_while_the_cluster_trails_it_by_over_a_minute() {
     let [batch, max_lag] = [250, 600_000].map(Duration::from_millis);
     let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
-    let mut rig = Rig::with_settings(1, &["a"], settings);
-    let _tap = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
+    let mut rig = Rig::with_settings(1, &["a", "b"], settings);
+    let mut taps = ["a", "b"]
+        .map(|name| LivePipe::start(&mut rig.command(&format!("tap --name {name} --read - --live"))));
     rig.cluster.wait_for("commit", LIMIT, |status| status.committed > CaptureTime::ZERO).unwrap();
-    succeed(&mut rig.command("admin add-tap b --site main"));
+    // The shards go on without b, but have yet to count its time.
+    taps[1].0.process.signal(Signal::STOP).unwrap();
     let trails = |status: &crosstap_protocol::status::Status| {
-        status.taps[0].watermark > Some(status.committed + 62 * SECOND)
+        status.taps[1].watermark.is_some_and(|stood| status.taps[0].watermark > Some(stood + 62 * SECOND))
     };
-    rig.cluster.wait_for("wait for b", 2 * LIMIT, trails).unwrap();
-    fail_with(&mut rig.command("admin retire-tap a"), "would go through that time without a");
+    rig.cluster.wait_for("b's backlog", 2 * LIMIT, trails).unwrap();
+    fail_with(&mut rig.command("admin retire-tap b"), "would go through that time without b");
 }
 
 #[test]

@@ -187,7 +187,7 @@ pub const OF_LATE_TAPS: &[Tampering] = &[
             .summaries
             .extend(files.into_iter().map(|file| (file.path, file.bytes.into(), record.last_seen)));
     }),
-    ("a later piece is not linked", Check::WholeIsRight, |evidence| {
+    ("a later piece is not linked", Check::OneRecord, |evidence| {
         let two_way = |record: &&mut Record| record.c2s.sightings > 0 && record.s2c.sightings > 0;
         records(evidence, true).filter(two_way).find_map(|record| record.resumed_from.take()).unwrap();
     }),
