@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crosstap_export::summary::{Count, LinkStats, NO_NAME, RowKey, Scope};
+use crosstap_export::summary::{Count, LinkStats, NO_NAME, NameId, RowKey, Scope};
 use crosstap_timing::CaptureTime;
 
 use crate::dead_links::DeadLink;
@@ -17,6 +17,8 @@ use crate::{By, ReportKind};
 const DEAD_LINKS_NOTED: usize = 10;
 /// Stamps in whole microseconds can put two equal delays this far apart.
 const ROUNDING_US: i32 = 2;
+/// By chance, a mirror can misplace this many times the loss that is expected of it.
+const CHANCE_FACTOR: u64 = 3;
 
 impl<'a> View<'a> {
     /// The link's name, as `--link` takes it.
@@ -78,8 +80,11 @@ impl<'a> View<'a> {
 
     /// The links that lost segments, worst first.
     pub fn lossy_links(self) -> Vec<&'a (RowKey, LinkStats)> {
-        let mut links: Vec<_> =
-            self.links().filter(|(_, link)| link.lost.get() > 0 && !is_sampled(link)).collect();
+        let has_lost = |&&(key, ref link): &&(RowKey, LinkStats)| {
+            let [gained, _] = self.shifted_by_mirrors(key, link);
+            link.lost.get() > gained.saturating_mul(CHANCE_FACTOR) && !is_sampled(link)
+        };
+        let mut links: Vec<_> = self.links().filter(has_lost).collect();
         links.sort_by_key(|(key, link)| (Reverse(link.lost.get()), self.names(*key)));
         links
     }
@@ -165,7 +170,34 @@ impl<'a> View<'a> {
     fn knows_loss(self, key: RowKey, link: &LinkStats) -> bool {
         let maybe_lost = link.doubts.maybe_lost.get().saturating_add(self.false_links.strays(key).lost);
         let is_misplaced = is_sampled(link) && link.lost.get() > 0;
-        !is_misplaced && !is_much(maybe_lost, link.lost.get())
+        let doubted = self.shifted_by_mirrors(key, link).into_iter().fold(maybe_lost, u64::saturating_add);
+        !is_misplaced && !is_much(doubted, link.lost.get())
+    }
+
+    /// About how much loss the mirrors at a link's ends have moved onto it, and off it to the link before.
+    fn shifted_by_mirrors(self, (up, down): RowKey, link: &LinkStats) -> [u64; 2] {
+        let lost_on = |is_wanted: &dyn Fn(RowKey) -> bool| {
+            let rows = self.summary.tables.links.rows().iter().filter(|(key, _)| is_wanted(*key));
+            rows.fold(0, |sum: u64, (_, own)| sum.saturating_add(own.lost.get()))
+        };
+        let gained =
+            self.shifted_at(down, || [link.lost.get(), lost_on(&|key| key.0 == down && key.1 != up)]);
+        let given = self.shifted_at(up, || [lost_on(&|key| key.1 == up && key.0 != down), link.lost.get()]);
+        [gained, given]
+    }
+
+    /// A segment that is lost behind a tap seems lost before it if the mirror misses either of its two transmissions.
+    /// `losses` gives what is booked before the tap and behind it.
+    fn shifted_at(self, tap: NameId, losses: impl Fn() -> [u64; 2]) -> u64 {
+        let (tables, key) = (&self.summary.tables, (tap, NO_NAME));
+        let Some(missed) = tables.missed_bytes.get(key).map(|bytes| bytes.get()).filter(|&bytes| bytes > 0)
+        else {
+            return 0;
+        };
+        let passed = tables.aggregates(Scope::Tap).get(key).and_then(|own| own.traffic.sum("bytes"));
+        let ([before, behind], either) = (losses(), missed.saturating_mul(2));
+        let both_shown = passed.unwrap_or(0).saturating_sub(either).max(1);
+        behind.saturating_mul(either).div_ceil(both_shown).min(before)
     }
 
     pub fn unordered_taps_note(self) -> Option<String> {

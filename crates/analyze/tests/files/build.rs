@@ -257,6 +257,10 @@ impl Folder {
 
     /// The rows of `report links` for these files.
     pub fn links(&self, names: &[&str]) -> anyhow::Result<Vec<serde_json::Value>> {
+        self.rows(ReportKind::Links, names)
+    }
+
+    pub fn rows(&self, kind: ReportKind, names: &[&str]) -> anyhow::Result<Vec<serde_json::Value>> {
         let inside = |name: &&str| self.dir.path().join(name).display().to_string();
         let options = Options { max_skew: RULES.max_skew, threads: 2, memory_bytes: 1 << 30 };
         let inputs = crosstap_inputs::open(&Vec::from_iter(names.iter().map(inside)), options)?;
@@ -267,7 +271,7 @@ impl Folder {
             .export(&inside(&"out"), labels)?;
         let table = tokio::runtime::Runtime::new()?.block_on(async {
             let sink = Sink::open_for_reading(&inside(&"out")).await?;
-            anyhow::Ok(report(&sink, ReportKind::Links, &Query::default()).await?)
+            anyhow::Ok(report(&sink, kind, &Query::default()).await?)
         })?;
         let mut text = Vec::new();
         table.print(&mut text, TextFormat::Jsonl, None)?;

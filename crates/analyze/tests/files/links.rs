@@ -1,10 +1,13 @@
 //! Which taps `report links` takes for neighbours.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crosstap_report::ReportKind;
 
 use crate::build::*;
 
 const DOWNLOADS: u16 = 400;
+const NAMES: [&str; 3] = ["a", "b", "c"];
 const TTL: usize = 22;
 
 /// Each listed link with its loss.
@@ -58,10 +61,13 @@ impl Series {
         frames
     }
 
+    fn folder(&self) -> Folder {
+        Folder::of(&[0, 1, 2].map(|place| (NAMES[place], pcap(&self.frames(place)))))
+    }
+
     /// Asserts that the records have all the loss.
     fn losses(&self) -> (Listed, Named) {
-        let names = ["a", "b", "c"];
-        let folder = Folder::of(&[0, 1, 2].map(|place| (names[place], pcap(&self.frames(place)))));
+        let folder = self.folder();
         let (records, mut named) = (folder.run("a b c").records, BTreeMap::new());
         let lost = records.iter().filter_map(|record| record.s2c.lost_between_taps).sum::<u32>();
         assert_eq!(lost, u32::from(DOWNLOADS));
@@ -71,7 +77,7 @@ impl Series {
             let ends = ["upstream_tap", "downstream_tap"].map(|end| row[end].as_str().unwrap());
             (ends.concat(), row["lost_between_taps"].as_i64())
         };
-        (folder.links(&names).unwrap().iter().map(row).collect(), named)
+        (folder.links(&NAMES).unwrap().iter().map(row).collect(), named)
     }
 }
 
@@ -152,19 +158,34 @@ fn leaky() -> [Series; 4] {
 }
 
 #[test]
-#[should_panic(expected = "a sound link is named")]
 fn records_name_no_sound_link_before_a_mirror_that_drops_a_few_packets() {
     let (_, named) = leaky()[3].losses();
     assert!(named.keys().all(|&(_, down)| down == 0), "a sound link is named: {named:?}");
+    assert!(named[&(1, 0)] > named[&(2, 0)], "most name the lossy link itself: {named:?}");
 }
 
 #[test]
-#[should_panic(expected = "a sound link has loss")]
 fn a_sound_link_has_no_loss_before_a_mirror_that_drops_a_few_packets() {
     for (listed, _) in leaky().iter().map(Series::losses) {
         assert!([None, Some(0)].contains(&listed["cb"]), "a sound link has loss: {listed:?}");
         assert!(listed["ba"].is_none_or(|lost| (360..=400).contains(&lost)), "{listed:?}");
     }
+}
+
+#[test]
+fn only_the_link_behind_a_mirror_that_drops_a_few_packets_is_called_lossy() {
+    let rows = leaky()[1].folder().rows(ReportKind::Loss, &NAMES).unwrap();
+    let named = BTreeSet::from_iter(
+        rows.iter().flat_map(|row| row["lossy_links"].as_array().unwrap()).map(|link| link.as_str()),
+    );
+    assert_eq!(named, [Some("b>a")].into());
+}
+
+#[test]
+fn a_mirror_that_drops_a_hundredth_leaves_the_next_link_its_loss() {
+    let (listed, _) = leaky()[0].losses();
+    assert!(listed["ba"].is_some_and(|lost| lost >= 390), "{listed:?}");
+    assert_eq!([listed["ab"], listed["bc"]], [Some(0); 2]);
 }
 
 #[test]

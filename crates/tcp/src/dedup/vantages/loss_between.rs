@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::Vantages;
 use super::balance::Balance;
 use super::extras::{Link, LinkLoss};
+use super::mirrors::past_leaky_mirrors;
 use super::neighbours::Certainty;
 use super::repeat_tally::RepeatTally;
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip, unordered_links};
@@ -25,7 +26,7 @@ use crate::sequence::{CaptureLoss, SegmentContext, SequenceCounters, Stream};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LossBetweenTaps {
     pub lost: u32,
-    /// The link that lost the most, if any is known to have lost something.
+    /// The link that lost the most, if any is known to have lost something. It may span a mirror that drops packets.
     pub worst: Option<Link>,
     /// It was all lost between two of three or more taps, which have shown every byte.
     pub is_of_whole_taps: bool,
@@ -88,7 +89,8 @@ impl Vantages {
         let is_doubtful = |hop: &Hop| {
             hop.link() == worst && self.adjacency(hop, peer.vantages.as_deref()) == Certainty::Doubtful
         };
-        let worst = (most > 0 && !hops.iter().any(is_doubtful)).then_some(worst);
+        let worst = (most > 0 && !hops.iter().any(is_doubtful))
+            .then(|| past_leaky_mirrors(worst, most, &hops, union, peer.highest_ack()));
         Some(LossBetweenTaps { lost, worst, is_of_whole_taps })
     }
 

@@ -4,7 +4,7 @@ use crosstap_packet::TapId;
 use crosstap_record::Passage;
 
 use super::Vantages;
-use super::extras::LinkLoss;
+use super::extras::{Link, LinkLoss};
 use super::loss_between::skipped;
 use super::route::Hop;
 use super::vantage::Vantage;
@@ -49,4 +49,21 @@ impl Vantages {
         let own = self.link_losses().iter().flat_map(ends).filter(|&(end, _)| end == tap);
         own.fold(0, |sum, (_, bytes)| sum.saturating_add(bytes))
     }
+}
+
+/// The taps between which a link's `lost` segments were lost. A mirror that misses either transmission of a segment that is
+/// lost behind it makes that seem lost before it. So a mirror that has skipped enough to explain the loss is no end.
+pub(super) fn past_leaky_mirrors(
+    link: Link,
+    lost: u32,
+    hops: &[Hop],
+    union: &Stream,
+    ack: Option<SeqNumber>,
+) -> Link {
+    let is_leaky = |own: &Vantage| {
+        let skips = skipped(&own.stream, ack);
+        skips.bytes > skipped(union, ack).bytes && lost <= skips.count.saturating_mul(2) && !own.is_cut_off()
+    };
+    let onward = hops.iter().skip_while(|hop| hop.link() != link).skip(1);
+    (link.0, onward.take_while(|hop| is_leaky(hop.up)).last().map_or(link.1, |hop| hop.down.tap))
 }
