@@ -64,9 +64,27 @@ A tap that has no more packets for a shard says so at once, up to the present. T
 That is from the code and a unit test, since the run's logs do not name the shard. Now all of a node's shards go on while the tap owes any of them.
 
 ## Every run
-The first build lacked that change.
+Cells give each run's worst delay in seconds, by the sink's listings. Two or three runs shared the six cores, with other tests beside them.
+
+| Cut, room | Before that change | With it |
+|---|---|---|
+| 20 s, 1.6 | 26.8; **41.5, a sound node fenced**; 26.5 | 29.1; 27.6; 27.8 |
+| 20 s, 2 | 24.2; 24.4 | 25.5; 25.6; 24.5 |
+| 60 s, 1.6 | 24.7; 24.8; 24.2 | 24.3; 25.4; 24.7 |
+| 60 s, 2 | 23.9; 24.5 | 27.5; 24.6; **29.1, a sound node fenced** |
+
+Only the run with 41.5 s had late records. Two runs of earlier builds gave 25.9 s (60 s, 1.6) and 24.8 s (20 s, 2). In all, the counters balanced, and after 20 s every packet was counted.
+After 60 s the cut site's taps had been given up on, so their backlog was refused.
+
+- The last fence was for silence. Taps of several sites probed that node at the same moment, at a load average of 150, so its process had probably stalled. That is not shown.
+- At a room of 1.6 the backlog of a 20 s cut takes about 27 s to pay, and its last records have 30 s. That is the thin margin, and not the live traffic.
+- In the feeds' last 10 s, the worst delay was 19.6 to 24.1 s, against 19 to 22 s on the narrowed links before the cut. The run with the last fence had 26.2 s. After 60 s, shards were still moving back.
+- In some runs a capacity was still cut without need, or shards stayed uneven.
 
 ## What remains
+An independent tester, a model, saw a sound node fenced for silence on links of 1.2 Mb/s, where 0.8.0 fenced none, in one run each. That was not traced. Reports share the link's queue,
+and the least window is 0.4 s of such a link.
+
 Roll-ups read a minute's summaries back every 10 s, unpaced. Over a tight link that costs all commits 2 to 3 s each time. They are put off only while the link is full.
 
 These expected failures on overloaded links were run again in the simulator:
