@@ -89,6 +89,7 @@ The rival marks fewer records, but the backlog stays, and a busy node never reco
 | Seeds 0 to 119 of the 7 families, before landing | 4 of 840 failed, all with changed timeouts. The checkers now allow for that |
 | 150 new seeds of each family from 310,000, before landing, without `checked` | 8 of 1,050 failed. In 6 one connection counted once more or less. 2 were the checkers' faults |
 | 150 from 420,000, `checked`, 88be8d33 | 3 of 1,050 failed. In 2 one connection counted twice, and in one the links lost a packet more, under changed timeouts |
+| 80 of 4 families from 530,000, with records on other keys compared in every column | 2 of 320 failed. In each one connection counted twice |
 
 No seed lost or doubled a packet, had a whole record that was wrong, or a late one.
 

@@ -121,7 +121,8 @@ pub fn may_split(earlier: &Record, later: &Record) -> bool {
 }
 
 /// Holds one key's records against those of a run in which no tap was late. There must be as many connections, from the same
-/// first time to the same last, and with the same sightings and taps in all.
+/// first time to the same last, and with the same sightings and taps in all. If none has late packets, they must be that run's
+/// in every column but the marks.
 ///
 /// It says nothing of a key that has also lost packets or state, or whose connections that run could not tell apart. Nor does it
 /// if only a handshake's back-off says whether two of its records are one connection, or if the timeouts changed meanwhile.
@@ -142,14 +143,31 @@ pub fn late_connections_count_once(
     {
         return Ok(());
     }
+    let is_spared = |record: &&Record| record.partial_scope() == Some(PartialScope::OtherTaps);
+    let unmarked = |record: &Record| Record {
+        partial_reasons: Default::default(),
+        missing_taps: Default::default(),
+        ..record.clone()
+    };
+    if exported.iter().all(|record| is_spared(record) || record.partial_reasons.is_empty())
+        && sum_of_sightings(exported) == sum_of_sightings(reference)
+        && let Some(wrong) = exported.iter().find(|record| !reference.contains(&&unmarked(record)))
+    {
+        return Err(format!("{wrong:?} has no late packets, and is not among {reference:?}"));
+    }
     let [found, wanted] =
         [exported, reference].map(|all| (connections(all.iter().copied()).len(), outline(all)));
-    let sightings = |(_, (.., sent)): &(usize, Outline)| sent[0].0 + sent[1].0;
-    if found == wanted || sightings(&found) != sightings(&wanted) || meets_other_timeouts(exported, schedule)
+    if found == wanted
+        || sum_of_sightings(exported) != sum_of_sightings(reference)
+        || meets_other_timeouts(exported, schedule)
     {
         return Ok(());
     }
     Err(format!("{found:?} are not the connections {wanted:?}: {exported:?}"))
+}
+
+fn sum_of_sightings(records: &[&Record]) -> u64 {
+    records.iter().map(|record| record.c2s.sightings + record.s2c.sightings).sum()
 }
 
 /// Whether late packets of these pieces can have come under other timeouts than they were captured under. It is an open bug
