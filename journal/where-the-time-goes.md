@@ -88,3 +88,44 @@ Seven nodes in seven sites at a third of full load have each node's share of it.
 **The idle cores wait for slices.** A batch brings a node 336 MB, and the smaller queue holds one and a half, with the one that is being analysed. So receiving and analysing took turns.
 The scheduler's trace of 4 s showed all eight workers asleep for 0.95 s at a stretch, and no short sleeps. Before that the link had carried nothing for up to 2 s.
 With the larger queue, the same machine's workers seldom slept. My guesses, the kernel's placing of threads and a batch's last shard, were wrong.
+
+### After counting late, and one budget for the link
+
+29 other Zen 4 machines ran 908761d0, with the default memory and a SYN burst from second 40 to 100. The leader's site was cut off for 20 s in the burst, from second 59 in the first run and 72 in the others.
+Every run is here. All counted each packet once, and the sampled connections equalled the truth. A site's loss and the leader's death alone were not run, since the cut failed.
+
+| Build | Share of full load | Worst delay | Late records | Records: all; partial | Nodes' ns a packet | Cores taken from a node: median, most |
+|---|--:|--:|--:|--:|--:|--:|
+| 908761d0 | 100% | 74 s; 32 s before the cut | 178 M | 236 M; 17% | 130 | 0.5, 0.8 |
+| 908761d0 | 60% | 55 s | 47 M | 148 M; 25% | 171 | 0.4, 0.7 |
+| 0.8.0 | 60% | 45 s | 10 M | 165 M; 61% | 139 | 0.6, 2.1 |
+| 908761d0, with `perf` on two nodes | 60% | 48 s | 31 M | 148 M; 26% | 174 | 0.5, 1.5 |
+
+In the second run a node's host stalled its disk for seconds, just after the cut, and it was fenced. In the third, the machine of a tap was up to 4 s further behind before the cut.
+**So these machines keep the deadline with neither build, and the new one is later.** It marks fewer records, and makes fewer.
+
+The first run's time, from second 20 to 38, before the burst and the cut. The limit is the one above: 0.57 s to the answer.
+
+| Phase: seconds until half, 90% and all had finished | 100% | 60%, the second run |
+|---|--:|--:|
+| Shards have committed and answered, after the last tap | 3.0, 4.9, 5.9 | 1.9, 2.6, 2.6 |
+| Nodes' records are in the sink | 25.6, 34.7, 34.7 | 20.1, 20.5, 20.5 |
+| One record: typical, 99% | 24.8, 34.4 | 20.2, 22.0 |
+| **The last answer, to the limit** | **10 times** | **7 times** |
+
+| A node's cores, until 90% have analysed | 100% | 60% |
+|---|--:|--:|
+| Computing: workers | 5.35 | 5.48 |
+| Sending and receiving: the node; the tunnel and all else | 0.46; 1.14 | 0.27; 0.67 |
+| Disk | 0.12 | 0.13 |
+| Taken by the host | 0.46 | 0.37 |
+| Idle | 0.45 | 1.06 |
+
+The idle cores are gone at full load: the machines are busy. The last node was the one whose host took most, 0.87 cores. A shard's batch took it 77 ms, and the quickest 60.
+
+**What stands in the way**
+
+1. **Workers take about 125 ns a packet here, and need about 90** to leave room for a seventh more shards and a backlog. A worker now runs 767 instructions a packet, for 0.8.0's 678.
+2. **Late packets are the dearest.** They miss the trains, and go one by one through the general path and the ledger. In the 10 s of catching up, the node was never idle, and `observe_general`,
+   `observe_in_vantage` and the ledger took 23% of its samples. Before the cut, the first two took 3%. Commits trailed by 11 s at the end of the cut, and by 28 s once the backlog had come.
+   Those records are marked, and their inferred counts are not used. So late packets need only be counted, which was not tried.
