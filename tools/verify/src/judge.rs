@@ -84,7 +84,7 @@ fn owner(truths: &[Truth], entry: &Entry, options: Options) -> Option<usize> {
         let begins = entry.first_seen <= truth.first_seen + lateness;
         // Late stamps cannot tell apart two connections that begin close together.
         let is_as_long = truth.c2s.sightings() + truth.s2c.sightings() == entry.totals().sightings;
-        (begins, options.lateness.is_some() && is_as_long, Some(truth.client_isn) == entry.client_isn)
+        (begins, Some(truth.client_isn) == entry.client_isn, options.lateness.is_some() && is_as_long)
     };
     candidates.max_by_key(|(_, truth)| likeness(truth)).map(|(index, _)| index)
 }
