@@ -93,6 +93,13 @@ The rival marks fewer records, but the backlog stays, and a busy node never reco
 
 No seed lost or doubled a packet, had a whole record that was wrong, or a late one.
 
+Two seeds had summaries that differed from the reference's. Both were the checker's faults.
+
+| Seed | What it found | Why |
+|---|---|---|
+| 920137 | 247 complete handshakes for 285 | The other 38 are counted as left out, since their tap owed time |
+| 5930078 | 3 spurious retransmissions for 10 | Reports use 10. A connection with late packets booked 7 as left out, then became `ambiguous`, and took them back in the next minute. The checker added that −7 to the 10 |
+
 ## Still open
 
 **A connection can count twice.** It has begun anew at a punctual tap, after what looked like a silence, before the late packets come that tie it to its earlier piece.

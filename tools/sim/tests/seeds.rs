@@ -203,3 +203,22 @@ fn seeds_keep_the_promises_with_three_copies() {
 fn the_rarest_connections_with_late_packets_count_once() {
     check([5_310_022, 5_310_040, 4_310_056].into_iter());
 }
+
+/// In the first, connections are left out while their tap owes time. In the second, one with
+/// late packets takes back its loss counts a minute later. See journal/counting-late.md.
+#[test]
+fn the_summaries_are_right_beside_what_a_late_tap_leaves_out() {
+    check([920_137, 5_930_078].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "UncountedLateness")]
+fn the_worst_delay_is_right_after_a_tap_has_fallen_far_behind() {
+    check([4_930_021].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "NeedlessGiveUp")]
+fn a_late_tap_is_not_given_up_on_after_its_feed_has_ended() {
+    check([1_930_065].into_iter());
+}

@@ -337,7 +337,7 @@ fn differences_in_totals(
     let slacks = Traffic::COLUMNS.into_iter().zip(held_by(hurt.iter().copied()));
     let doubtful = hurt.iter().filter(|pieces| meets_other_timeouts(pieces, schedule)).count();
     for (column, slack) in slacks.chain([("connections", doubtful as i64)]) {
-        let [own, wanted] = [&own, &wanted].map(|all| sum_of(all, column));
+        let [own, wanted] = [sum_of(&own, column) + taken_back(&own, column, hurt), sum_of(&wanted, column)];
         differences.extend(((own - wanted).abs() > slack).then(|| format!("{own} {column}, not {wanted}")));
     }
     let most_swapped = 2 + sum_of(&wanted, "connections") / 5000;
@@ -354,6 +354,16 @@ fn differences_in_totals(
         differences.push(format!("the handshakes and paths {own:?}, not {wanted:?}"));
     }
     differences
+}
+
+/// How much of `column` a minute has taken back from what earlier ones left out, because a `hurt` connection has since given up
+/// its loss counts. No record holds that, and the counts that reports use never did.
+fn taken_back(minute: &Aggregate, column: &str, hurt: &[&Vec<&Record>]) -> i64 {
+    let Some(at) = Traffic::COLUMNS.iter().position(|&name| name == column) else { return 0 };
+    let pieces = hurt.iter().copied().flatten().filter(|piece| is_hurt(piece));
+    let given_up = pieces.flat_map(|piece| Traffic::of(piece)).filter(|own| own.known & 1 << at == 0);
+    let left_out = minute.left_out_traffic.signed_sum(column).map_or(0, |sum| sum.0);
+    (-left_out).max(0).min(given_up.map(|own| own.unjudged_packets).sum())
 }
 
 /// The most that these connections can have added to each of the traffic's columns.
