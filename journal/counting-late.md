@@ -106,8 +106,7 @@ Two seeds had summaries that differed from the reference's. Both were the checke
 To mend that, an open first piece would have to become a later one, and take back its count. To let it take all late packets with its ISN instead would join
 the lone SYNs that are rightly apart. The reverse happens too: a connection whose reset came late stays dormant, and its stragglers resume it.
 
-**A stall in a SYN burst takes nodes over their memory.** The cause is not found. Late SYNs fill the tables sooner, since they cannot be brief, and their keys are in a hash map
-that the allocator holds beside the tables' pages. Peaks in MiB, with one of four taps stopped for 20 s:
+**A stall in a SYN burst takes nodes over their memory.** Peaks in MiB, with one of four taps stopped for 20 s:
 
 | `memory`, burst | 03466d97 | 908761d0 |
 |---|--:|--:|
@@ -115,3 +114,23 @@ that the allocator holds beside the tables' pages. Peaks in MiB, with one of fou
 | 96, 120,000, no stall | 92–94 | 93–99 |
 | 128, 60,000 | | 116–117 |
 | 160, 200,000 | 138–145 | 162–171 |
+
+Development builds of 2ffeb347, each with one thing left out, show a part of the cause. These are single runs of the last case, with three nodes on four cores of a shared machine.
+
+| Build | Peaks, MiB |
+|---|--:|
+| No stall | 147 |
+| Late slices are received, but not analysed | 155–158 |
+| A step takes two late steps at most | 165–167 |
+| The same, and no late keys are kept | 169–172 |
+| No late keys are kept | 174–182 |
+| Unchanged | 172–179 |
+
+- The map of late keys is not the cause. The tables are not seen to grow by their own count either: a shard has 4.0 MB at most after its late slices, as before them.
+- **The output of one task has no bound.** A step takes all late slices that have come, and the output budget is checked only between tasks. Each late SYN evicts from a full table.
+  One task took up to 10 late steps and added up to 4.6 MiB, on each thread. That is about the whole budget for a commit.
+- A bound on that saves only 3 to 14 MiB of about 30. Another 10 come without any analysis of late slices. The rest is not traced. It may be the larger commits, or the allocator's
+  pages as brief blocks give way to table entries.
+
+The bound is `experiments/two-late-steps.patch`, on 2ffeb347. It is only for measuring, since it acknowledges the slices that it leaves in the queue. A sound one must keep their time owed,
+and a tap that pays more slowly marks more records.
