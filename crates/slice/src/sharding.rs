@@ -42,6 +42,11 @@ impl Sharding {
         self.shards
     }
 
+    /// Equal only for shardings that agree on every key. It gives nothing of the secret away.
+    pub fn digest(&self) -> u64 {
+        SipHasher13::new_with_keys(self.keys.0, self.keys.1).hash(&self.shards.to_le_bytes())
+    }
+
     #[inline]
     pub fn shard_of(&self, key: &FlowKey) -> u16 {
         let secret_hash = || SipHasher13::new_with_keys(self.keys.0, self.keys.1).hash(key.as_bytes());

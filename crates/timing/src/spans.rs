@@ -35,6 +35,14 @@ impl Spans {
         self.insert(if is_near { span.start.min(self.end())..span.end } else { span });
     }
 
+    pub fn remove(&mut self, span: Range<CaptureTime>) {
+        if !span.is_empty() {
+            let rest =
+                self.within(CaptureTime::ZERO..span.start).chain(self.within(span.end..CaptureTime::MAX));
+            self.0 = rest.collect();
+        }
+    }
+
     /// The end of the last interval, or zero.
     pub fn end(&self) -> CaptureTime {
         self.0.last().map_or(CaptureTime::ZERO, |last| last.end)

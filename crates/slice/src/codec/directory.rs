@@ -250,9 +250,20 @@ fn grow(bytes: &mut Vec<u8>, len: usize) {
 
 /// Makes one slice of several of the same shard and step, which are in time order. It decodes no packet.
 pub fn join<'a>(slices: impl IntoIterator<Item = &'a [u8]>) -> Result<Bytes, SliceError> {
+    select(slices, |_| true)
+}
+
+/// The same, with only the keys that are wanted.
+pub fn select<'a>(
+    slices: impl IntoIterator<Item = &'a [u8]>,
+    is_wanted: impl Fn(&FlowKey) -> bool,
+) -> Result<Bytes, SliceError> {
     let (mut assembler, mut keys) = (Assembler::default(), Vec::new());
     for slice in slices {
         read_entries(slice, |key, piece| {
+            if !is_wanted(&key) {
+                return;
+            }
             let bytes = &slice[piece.start as usize..piece.end()];
             assembler.room(&key.words())[..bytes.len()].copy_from_slice(bytes);
             keys.push(key.words());

@@ -1,0 +1,187 @@
+//! Finds the packets of some connections or addresses in a store.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashSet};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use crosstap_packet::{FlowKey, Side};
+use crosstap_slice::{Batch, Sharding, Slice, check, select};
+use crosstap_timing::CaptureTime;
+use crosstap_timing::spans::Spans;
+use ipnet::IpNet;
+use rayon::prelude::*;
+
+use crate::file::{BatchFile, FileError};
+use crate::index::Name;
+use crate::name::{FileName, Standing, folder_of, list};
+
+/// So many files are read at once, since each takes several reads that wait for the one before.
+const THREADS: usize = 4;
+/// The limit on packets is heeded after each group of files.
+const GROUP_FILES: usize = 16 * THREADS;
+/// A network is looked up name by name if it has no more bits than this. For a wider one every slice is read.
+const LISTED_BITS: u8 = 8;
+
+/// It asks for each connection that has one of the keys, or an end in one of the networks.
+#[derive(Clone, Debug)]
+pub struct Query {
+    /// Every batch that overlaps it is searched whole.
+    pub time: Range<CaptureTime>,
+    pub keys: Vec<FlowKey>,
+    pub networks: Vec<IpNet>,
+    /// The search stops before the batch that would exceed this, unless that is the first with a match.
+    pub most_packets: u64,
+}
+
+/// `covered` and `holes` tile the query's time up to `stopped_at`.
+#[derive(Debug, Default)]
+pub struct Found {
+    /// Those with a match, in time order, and one for each step. Their slices have only the matching connections.
+    pub batches: Vec<Batch>,
+    /// Here the store has every matching packet that the tap has captured.
+    pub covered: Spans,
+    /// The part of `covered` in which the capture itself may have missed packets.
+    pub lossy: Spans,
+    /// Here it has not, or only some: the time has expired, was not written or is yet to be, or its file is damaged.
+    pub holes: Spans,
+    /// Where `most_packets` was reached, if it was.
+    pub stopped_at: Option<CaptureTime>,
+}
+
+/// Searches one tap's store. It needs nothing of the agent that writes there.
+#[derive(Clone)]
+pub struct Reader {
+    folder: PathBuf,
+    tap: String,
+    sharding: Sharding,
+}
+
+struct Wanted {
+    keys: HashSet<FlowKey>,
+    key_shards: BTreeSet<u16>,
+    networks: Vec<IpNet>,
+    /// `None` if a network has too many.
+    names: Option<Vec<Name>>,
+}
+
+/// What one file gave.
+struct Searched {
+    batch: Batch,
+    is_whole: bool,
+}
+
+impl Reader {
+    /// `dir` is that of `--keep-packets`.
+    pub fn new(dir: &Path, tap: &str, sharding: Sharding) -> Reader {
+        Reader { folder: folder_of(dir, tap), tap: tap.into(), sharding }
+    }
+
+    /// Blocks for as long as the disk does. It fails only if the folder cannot be listed.
+    pub fn find(&self, query: &Query) -> io::Result<Found> {
+        let mut names = list(&self.folder, &self.tap)?;
+        names.retain(|name| {
+            name.standing != Standing::Unfinished && name.from < query.time.end && query.time.start < name.to
+        });
+        names.sort_by_key(|name| name.to);
+        let wanted = Wanted::new(query, &self.sharding);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(THREADS).build().map_err(io::Error::other)?;
+        let searched = names.chunks(GROUP_FILES).flat_map(|group| {
+            let search = |name: &FileName| self.search(*name, &wanted).ok();
+            pool.install(|| group.par_iter().filter_map(search).collect::<Vec<_>>())
+        });
+        Ok(gather(query, searched))
+    }
+
+    fn search(&self, name: FileName, wanted: &Wanted) -> Result<Searched, FileError> {
+        let open = |name: FileName| BatchFile::open(&self.folder.join(name.to_text(&self.tap)));
+        // It may have been answered since it was listed.
+        let file = open(name).or_else(|_| open(name.with(Standing::Kept)))?;
+        let head = file.head;
+        let shards = wanted.shards_in(&file).filter(|_| head.sharding == self.sharding.digest());
+        let batch = Batch { from: head.from, to: head.to, lossy: head.lossy, ..Batch::default() };
+        let mut searched = Searched { batch, is_whole: head.is_whole };
+        if shards.as_ref().is_some_and(BTreeSet::is_empty) {
+            return Ok(searched);
+        }
+        for listed in file.table()? {
+            if shards.as_ref().is_none_or(|shards| shards.contains(&listed.shard)) {
+                match file.slice(&listed).and_then(|slice| wanted.part_of(&slice)) {
+                    Ok(part) => searched.batch.slices.extend(Some(part).filter(|part| part.packets > 0)),
+                    Err(_) => searched.is_whole = false,
+                }
+            }
+        }
+        Ok(searched)
+    }
+}
+
+/// In a takeover two agents write the same time. The better file stands for it, so that no packet comes twice.
+fn gather(query: &Query, searched: impl Iterator<Item = Searched>) -> Found {
+    let (mut searched, mut found, mut packets) = (searched.peekable(), Found::default(), 0);
+    while let Some(first) = searched.next() {
+        let to = first.batch.to;
+        let mut rivals = vec![first];
+        rivals.extend(std::iter::from_fn(|| searched.next_if(|next| next.batch.to == to)));
+        rivals.sort_by_key(|own| (Reverse(own.batch.packets()), !own.is_whole, own.batch.lossy));
+        let Searched { batch, is_whole } = rivals.swap_remove(0);
+        let time = batch.from.max(query.time.start)..to.min(query.time.end);
+        if packets > 0 && packets + batch.packets() > query.most_packets && batch.packets() > 0 {
+            found.stopped_at = Some(time.start);
+            break;
+        }
+        if is_whole {
+            found.covered.insert(time.clone());
+            found.lossy.insert(if batch.lossy { time } else { to..to });
+        }
+        packets += batch.packets();
+        found.batches.extend(Some(batch).filter(|batch| !batch.slices.is_empty()));
+    }
+    found.holes.insert(query.time.start..found.stopped_at.unwrap_or(query.time.end));
+    found.covered.iter().for_each(|span| found.holes.remove(span));
+    found
+}
+
+impl Wanted {
+    fn new(query: &Query, sharding: &Sharding) -> Wanted {
+        let names_of = |network: &IpNet| {
+            let longest = network.max_prefix_len().min(Name::V6_PREFIX);
+            let network = IpNet::new(network.addr(), network.prefix_len().min(longest)).ok()?;
+            let subnets =
+                network.subnets(longest).ok().filter(|_| longest - network.prefix_len() <= LISTED_BITS);
+            Some(Vec::from_iter(subnets?.map(|subnet| Name::of(subnet.addr()))))
+        };
+        Wanted {
+            keys: query.keys.iter().copied().collect(),
+            key_shards: query.keys.iter().map(|key| sharding.shard_of(key)).collect(),
+            networks: query.networks.clone(),
+            names: query
+                .networks
+                .iter()
+                .map(names_of)
+                .collect::<Option<Vec<_>>>()
+                .map(|names| names.concat()),
+        }
+    }
+
+    /// `None` if any shard may have a match.
+    fn shards_in(&self, file: &BatchFile) -> Option<BTreeSet<u16>> {
+        let mut shards = self.key_shards.clone();
+        for &name in self.names.as_ref()? {
+            shards.extend(file.shards_with(name)?);
+        }
+        Some(shards)
+    }
+
+    fn part_of(&self, slice: &Slice) -> Result<Slice, FileError> {
+        let has_end = |key: &FlowKey, side| {
+            let (address, _) = key.address_and_port(side);
+            self.networks.iter().any(|network| network.contains(&address))
+        };
+        let is_wanted =
+            |key: &FlowKey| has_end(key, Side::Low) || has_end(key, Side::High) || self.keys.contains(key);
+        let bytes = select([&slice.bytes[..]], is_wanted)?;
+        Ok(Slice { shard: slice.shard, packets: check(&bytes)?, bytes })
+    }
+}

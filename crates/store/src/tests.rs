@@ -1,0 +1,141 @@
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use crosstap_packet::{FlowKey, Packet, Segment};
+use crosstap_slice::{Encoder, Sharding, Slice, runs};
+use crosstap_timing::spans::Spans;
+use crosstap_timing::{CaptureTime, SECOND};
+
+use super::*;
+
+pub fn at(second: u64) -> CaptureTime {
+    CaptureTime::from_secs(second)
+}
+
+pub fn sharding() -> Sharding {
+    Sharding::new([7; 16], 8)
+}
+
+fn key(client: &str, port: u16) -> FlowKey {
+    let server = if client.contains(':') { "[2001:db8:ffff::1]:443" } else { "192.0.2.1:443" };
+    FlowKey::of(SocketAddr::new(client.parse().unwrap(), port), server.parse().unwrap()).unwrap().0
+}
+
+/// One packet for each of three connections of 10.0.0.0 to 10.0.0.19, and of two hosts in one IPv6 /64.
+pub fn slices(second: u64) -> Vec<Slice> {
+    let clients =
+        (0..20).map(|host| format!("10.0.0.{host}")).chain(["2001:db8::1".into(), "2001:db8::2".into()]);
+    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+    for key in clients.flat_map(|client| [1, 2, 3].map(|port| key(&client, port))) {
+        let packet = Packet { key, segment: Segment { time: at(second), ..Segment::default() } };
+        by_shard.entry(sharding().shard_of(&key)).or_default().push(packet);
+    }
+    let slice = |(shard, packets): (u16, Vec<Packet>)| Slice {
+        shard,
+        packets: packets.len() as u32,
+        bytes: Bytes::copy_from_slice(Encoder::default().encode(&packets, at(second))),
+    };
+    by_shard.into_iter().map(slice).collect()
+}
+
+pub fn head(second: u64) -> Head {
+    let (from, to) = (at(second), at(second + 1));
+    Head { sharding: sharding().digest(), step: SECOND, from, to, lossy: false, is_whole: true }
+}
+
+fn write(dir: &Path, feed: u64, head: Head, slices: &[Slice]) -> PathBuf {
+    let name = FileName { from: head.from, to: head.to, feed, standing: Standing::Kept };
+    let path = folder_of(dir, "a.b").join(name.to_text("a.b"));
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    write_batch(File::create(&path).unwrap(), head, b"note", slices, true).unwrap();
+    path
+}
+
+fn query(networks: &[&str]) -> Query {
+    let networks = networks.iter().map(|text| text.parse().unwrap()).collect();
+    Query { time: at(0)..at(10), keys: Vec::new(), networks, most_packets: u64::MAX }
+}
+
+fn find(dir: &Path, query: &Query) -> Found {
+    Reader::new(dir, "a.b", sharding()).find(query).unwrap()
+}
+
+fn keys(found: &Found) -> Vec<FlowKey> {
+    let slices = found.batches.iter().flat_map(|batch| batch.slices.iter().map(move |slice| (batch, slice)));
+    let mut keys = Vec::from_iter(
+        slices.flat_map(|(batch, slice)| runs(&slice.bytes, batch.step(SECOND))).map(|run| run.key),
+    );
+    keys.sort();
+    keys
+}
+
+fn seconds(spans: &Spans) -> Vec<[u64; 2]> {
+    spans.iter().map(|span| [span.start, span.end].map(|time| time.since_zero().as_secs())).collect()
+}
+
+#[test]
+fn a_search_gives_exactly_the_connections_of_its_addresses_networks_and_keys() {
+    let dir = tempfile::tempdir().unwrap();
+    write(dir.path(), 1, head(2), &slices(2));
+    let of = |client| Vec::from([1, 2, 3].map(|port| key(client, port)));
+    let found = |networks: &[&str]| keys(&find(dir.path(), &query(networks)));
+    assert_eq!(found(&["10.0.0.7/32"]), of("10.0.0.7"));
+    assert_eq!(found(&["2001:db8::2/128"]), of("2001:db8::2"));
+    assert_eq!(found(&["10.0.0.7/31"]), [of("10.0.0.6"), of("10.0.0.7")].concat());
+    let counts = ["10.0.0.0/8", "192.0.2.1/32", "2001:db8::/60", "2001:db8::/32", "10.0.1.0/24"];
+    assert_eq!(counts.map(|network| found(&[network]).len()), [60, 60, 6, 6, 0]);
+    let wanted = vec![key("10.0.0.3", 2), key("2001:db8::1", 1)];
+    assert_eq!(keys(&find(dir.path(), &Query { keys: wanted.clone(), ..query(&[]) })), wanted);
+}
+
+#[test]
+fn time_without_a_whole_file_is_a_hole_and_time_that_two_agents_wrote_comes_once() {
+    let dir = tempfile::tempdir().unwrap();
+    write(dir.path(), 1, head(1), &slices(1));
+    write(dir.path(), 1, Head { lossy: true, ..head(2) }, &[]);
+    write(dir.path(), 2, head(2), &slices(2));
+    write(dir.path(), 2, Head { lossy: true, ..head(3) }, &slices(3));
+    write(dir.path(), 2, Head { is_whole: false, ..head(4) }, &slices(4));
+    write(dir.path(), 2, head(6), &[]);
+    let found = find(dir.path(), &query(&["10.0.0.7/32"]));
+    assert_eq!(keys(&found).len(), 4 * 3);
+    assert_eq!(seconds(&found.covered), [[1, 4], [6, 7]]);
+    assert_eq!(seconds(&found.lossy), [[3, 4]]);
+    assert_eq!(seconds(&found.holes), [[0, 1], [4, 6], [7, 10]]);
+
+    let found = find(dir.path(), &Query { most_packets: 7, ..query(&["10.0.0.7/32"]) });
+    assert_eq!((keys(&found).len(), found.stopped_at, seconds(&found.holes)), (6, Some(at(3)), vec![[0, 1]]));
+}
+
+#[test]
+fn whatever_byte_is_damaged_or_cut_off_a_search_is_right_or_names_a_hole() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, query) = (write(dir.path(), 1, head(2), &slices(2)), query(&["10.0.0.7/32"]));
+    let (sound, right) = (fs::read(&path).unwrap(), keys(&find(dir.path(), &query)));
+    let mut holes = 0;
+    for place in (0..sound.len()).step_by(3) {
+        let mut flipped = sound.clone();
+        flipped[place] ^= 0x10;
+        let zeroed = [&sound[..place], &vec![0; sound.len() - place]].concat();
+        for bytes in [&flipped, &zeroed, &sound[..place]] {
+            fs::write(&path, bytes).unwrap();
+            let found = find(dir.path(), &query);
+            assert!(keys(&found).iter().all(|key| right.contains(key)), "byte {place}");
+            assert!(found.holes.contains(at(2)) || keys(&found) == right, "byte {place}");
+            holes += usize::from(found.holes.contains(at(2)));
+        }
+    }
+    assert!(holes > 0);
+}
+
+#[test]
+fn a_file_from_before_the_cluster_got_another_key_is_still_searched() {
+    let dir = tempfile::tempdir().unwrap();
+    write(dir.path(), 1, head(2), &slices(2));
+    let wanted = Vec::from([1, 2, 3].map(|port| key("10.0.0.7", port)));
+    let reader = Reader::new(dir.path(), "a.b", Sharding::new([9; 16], 8));
+    assert_eq!(keys(&reader.find(&Query { keys: wanted.clone(), ..query(&[]) }).unwrap()), wanted);
+}
