@@ -32,7 +32,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(FlowKey::of(source, destination), Some((key, segment.sender)));
         assert_eq!(segment.time, time);
         assert!(segment.marks.any(Marks::TIMESTAMPS) || (segment.ts_val, segment.ts_ecr) == (0, 0));
-        assert!(segment.marks.any(Marks::SACK) || (segment.sack_start, segment.sack_end) == (0, 0));
+        assert!(segment.marks.any(Marks::SACK) || segment.sack_start == 0);
+        assert!(segment.marks.any(Marks::SACK) || segment.window_scale().is_some() || segment.sack_end == 0);
         assert!(segment.marks.any(Marks::SACK) || !segment.marks.any(Marks::DSACK));
         assert!(segment.flags.any(Flags::SYN) || segment.mss == 0);
         assert!(source.is_ipv4() || segment.ip_id == 0);

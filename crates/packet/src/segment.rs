@@ -35,6 +35,7 @@ pub struct Segment {
     /// checked against what was sent. If the snap length has cut off its end, that equals its start. If that is cut off
     /// too, both equal `ack`.
     pub sack_start: u32,
+    /// A SYN without a SACK keeps its [`Segment::window_scale`] here.
     pub sack_end: u32,
     /// The MSS option of a SYN or SYN-ACK; zero if absent. Other segments keep their [`Segment::dsack_len`] here.
     pub mss: u16,
@@ -49,6 +50,29 @@ impl Segment {
     #[inline]
     pub fn dsack_len(&self) -> Option<u32> {
         (self.mss != 0 && !self.flags.any(Flags::SYN)).then_some(self.mss.into())
+    }
+
+    /// The shift that a SYN or SYN-ACK offers for its sender's later windows (RFC 7323), as it was sent. Without
+    /// [`Marks::OPTIONS_CUT`], `None` means that it offers none. Releases up to 0.8.0 kept none.
+    #[inline]
+    pub fn window_scale(&self) -> Option<u8> {
+        let has_room = self.flags.any(Flags::SYN) && !self.marks.any(Marks::SACK);
+        self.sack_end.checked_sub(1).filter(|_| has_room).map(|shift| shift as u8)
+    }
+
+    /// Does nothing unless this is a SYN without a SACK.
+    #[inline]
+    pub fn set_window_scale(&mut self, shift: u8) {
+        if self.flags.any(Flags::SYN) && !self.marks.any(Marks::SACK) {
+            self.sack_end = u32::from(shift) + 1;
+        }
+    }
+
+    /// The end of the SACK block, or zero without one. Copies of a SYN agree in it, even where a firewall or the snap
+    /// length has taken the window scale from one.
+    #[inline(always)]
+    pub fn sack_end_or_zero(&self) -> u32 {
+        std::hint::select_unpredictable(self.marks.any(Marks::SACK), self.sack_end, 0)
     }
 }
 

@@ -151,6 +151,7 @@ fn read_options(captured: &[u8], len: usize, segment: &mut Segment) {
             (option::MSS, 4, &[high, low]) if segment.flags.any(Flags::SYN) => {
                 segment.mss = u16::from_be_bytes([high, low]);
             }
+            (option::WINDOW_SCALE, 3, &[shift]) => segment.set_window_scale(shift),
             (option::TIMESTAMPS, 10, value) => {
                 read_timestamps(value, segment);
                 if bytes.is_empty() {

@@ -58,6 +58,7 @@ fn options(segment: &Segment) -> Vec<u8> {
     if segment.mss != 0 && segment.dsack_len().is_none() {
         options.extend([[2, 4], segment.mss.to_be_bytes()].as_flattened());
     }
+    options.extend(segment.window_scale().into_iter().flat_map(|shift| [1, 3, 3, shift]));
     if segment.marks.any(Marks::TIMESTAMPS) {
         let stamps = [[1, 1, 8, 10], segment.ts_val.to_be_bytes(), segment.ts_ecr.to_be_bytes()];
         options.extend(stamps.as_flattened());

@@ -28,9 +28,9 @@ fn read_offers<S: Simd>(simd: S, end: &[u8; 32], len: usize, out: &mut Parsed) -
     let first = 8usize.checked_sub(len).filter(|&first| first < 8)?;
     let words: u32x8<S> = u8x32::load_array_ref(simd, end).bitcast();
     let are = |bytes: [u8; 4]| words.simd_eq(u32::from_le_bytes(bytes));
-    let is_scale = (words & 0xff_ffff).simd_eq(u32::from_le_bytes([NOP, WINDOW_SCALE, 3, 0]));
+    let scales = (words & 0xff_ffff).simd_eq(u32::from_le_bytes([NOP, WINDOW_SCALE, 3, 0])).to_bitmask();
     let last = are([SACK_PERMITTED, 2, END, END]).to_bitmask() & 0x80;
-    let ignored = (is_scale | are([NOP, NOP, SACK_PERMITTED, 2])).to_bitmask() | last;
+    let ignored = scales | are([NOP, NOP, SACK_PERMITTED, 2]).to_bitmask() | last;
     let starts = (are(tcp::STAMPS_START) | are([SACK_PERMITTED, 2, TIMESTAMPS, 10])).to_bitmask();
     // Nothing may be left but the three words of timestamps.
     let left = !ignored & 0xfe << first & 0xff;
@@ -41,7 +41,10 @@ fn read_offers<S: Simd>(simd: S, end: &[u8; 32], len: usize, out: &mut Parsed) -
     }
     let stamps = end[4 * (start | 0x20).trailing_zeros() as usize + 4..].first_chunk()?;
     let (stamps, marks) = select(start != 0, (u64::from_be_bytes(*stamps), Row::STAMPED), (0, 0));
-    set_options(stamps, marks, Extra { mss: u16::from_be_bytes([high, low]), ..Extra::NONE }, out);
+    // The last scale counts. A timestamp may look like one.
+    let scales = scales & 0xfe << first & 0xff & !(7 * start);
+    let sack_end = select(scales != 0, u32::from(end[4 * (scales | 1).ilog2() as usize + 3]) + 1, 0);
+    set_options(stamps, marks, Extra { mss: u16::from_be_bytes([high, low]), sack_end, ..Extra::NONE }, out);
     Some(())
 }
 

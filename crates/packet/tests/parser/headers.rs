@@ -71,6 +71,7 @@ fn by_etherparse(bytes: &[u8]) -> Packet {
     for option in tcp.options_iterator() {
         match option.unwrap() {
             TcpOptionElement::MaximumSegmentSize(mss) => segment.mss = mss,
+            TcpOptionElement::WindowScale(shift) => segment.set_window_scale(shift),
             TcpOptionElement::Timestamp(value, echo) => {
                 (segment.ts_val, segment.ts_ecr, segment.marks) =
                     (value, echo, segment.marks | Marks::TIMESTAMPS);
@@ -121,9 +122,10 @@ fn every_set_of_vector_instructions_reads_a_plain_frame_as_the_walk_does() {
 
 #[test]
 fn the_short_way_reads_any_sequence_of_a_syns_usual_options_as_the_walk_does() {
-    const WORDS: [[u8; 4]; 8] = [
+    const WORDS: [[u8; 4]; 9] = [
         [2, 4, 5, 180],
         [1, 3, 3, 7],
+        [1, 3, 3, 0],
         [1, 1, 4, 2],
         [4, 2, 0, 0],
         [1, 1, 8, 10],
@@ -133,8 +135,8 @@ fn the_short_way_reads_any_sequence_of_a_syns_usual_options_as_the_walk_does() {
     ];
     let mut rng = StdRng::seed_from_u64(4);
     for _ in 0..30_000 {
-        let mut words = Vec::from_iter((0..rng.random_range(1..=10)).map(|_| WORDS[rng.random_range(0..8)]));
-        words[0] = WORDS[rng.random_range(0..8) * usize::from(rng.random_bool(0.1))];
+        let mut words = Vec::from_iter((0..rng.random_range(1..=10)).map(|_| WORDS[rng.random_range(0..9)]));
+        words[0] = WORDS[rng.random_range(0..9) * usize::from(rng.random_bool(0.1))];
         let mut segment = tcp(words.as_flattened(), 0);
         segment[13] = [Flags::SYN, Flags::SYN | Flags::ACK, Flags::ACK][rng.random_range(0..3)].0;
         let data = ethernet(0x0800, &ipv4(6, &segment));
@@ -149,6 +151,21 @@ fn the_short_way_reads_any_sequence_of_a_syns_usual_options_as_the_walk_does() {
                 "{level:?}: {words:?}"
             );
         }
+    }
+}
+
+#[test]
+fn a_syn_keeps_the_window_scale_that_it_offers() {
+    let scale = |flags: Flags, options: &[u8]| {
+        let mut segment = tcp(options, 0);
+        segment[13] = flags.0;
+        parse(&ethernet(IPV4, &ipv4(TCP, &segment))).unwrap().segment.window_scale()
+    };
+    for shift in [0, 7, 14, 255] {
+        let linux = [2, 4, 5, 180, 4, 2, 8, 10, 1, 3, 3, 9, 0, 0, 0, 0, 1, 3, 3, shift];
+        assert_eq!(scale(Flags::SYN, &linux), Some(shift));
+        assert_eq!(scale(Flags::SYN | Flags::ACK, &[3, 3, shift, 0]), Some(shift));
+        assert_eq!([scale(Flags::SYN, &linux[..16]), scale(Flags::ACK, &linux)], [None; 2]);
     }
 }
 

@@ -103,7 +103,7 @@ fn fields(segment: &Segment) -> [u64; 3] {
         std::hint::select_unpredictable(u32::from(segment.ip_id) | segment.len == 0, segment.ts_ecr, 0);
     [
         u64::from(segment.seq) << 32 | u64::from(segment.ack),
-        u64::from(segment.ts_val) << 32 | u64::from(segment.sack_end ^ echo.rotate_left(16)),
+        u64::from(segment.ts_val) << 32 | u64::from(segment.sack_end_or_zero() ^ echo.rotate_left(16)),
         u64::from(segment.len) << 32 | u64::from(shape),
     ]
 }
@@ -127,4 +127,19 @@ pub fn lacks_id_and_timestamp(segment: &Segment) -> bool {
 /// identical too.
 pub fn is_distinctive(segment: &Segment) -> bool {
     segment.ip_id != 0 || segment.seq_len() > 0
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_packet::Flags;
+
+    use super::*;
+
+    #[test]
+    fn a_syn_keeps_its_fingerprint_where_it_loses_its_window_scale() {
+        let bare = Segment { flags: Flags::SYN, seq: 7, ..Segment::default() };
+        let mut scaled = bare;
+        scaled.set_window_scale(7);
+        assert!(scaled != bare && Fingerprint::of(&scaled) == Fingerprint::of(&bare));
+    }
 }

@@ -22,7 +22,7 @@ stored_struct!(Headers { end, len, ack, ts_val, ip_id, rest });
 
 impl Headers {
     pub(super) fn of(segment: &Segment) -> Headers {
-        let rest = [segment.sack_start, segment.sack_end, segment.ts_ecr, segment.window.into()];
+        let rest = [segment.sack_start, segment.sack_end_or_zero(), segment.ts_ecr, segment.window.into()];
         let rest =
             rest.into_iter().fold(0u32, |hash, own| (hash.rotate_left(15) ^ own).wrapping_mul(0x9e37_79b1));
         Headers {
