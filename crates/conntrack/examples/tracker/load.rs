@@ -1,6 +1,7 @@
 //! Speed and commit traffic on generated traffic. Figures cover the time after `--warm-up`.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
@@ -41,6 +42,9 @@ pub struct Args {
     /// Encodes the records and the summaries too, as a worker does.
     #[arg(long)]
     export: bool,
+    /// One site of seven is cut off for this long after the warm-up. Its packets then come late, four steps with each.
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    cut: Duration,
     /// Writes the first shard's last deltas into this directory.
     #[arg(long)]
     dump: Option<PathBuf>,
@@ -51,6 +55,40 @@ pub struct Args {
 
 type StepSlices = Vec<(TapId, Slice)>;
 
+const SITES: usize = 7;
+
+/// What the taps of the site that is cut off have yet to send, or send late with a step.
+#[derive(Default)]
+struct Backlog {
+    owed: VecDeque<(Range<CaptureTime>, StepSlices)>,
+    late: Vec<(Range<CaptureTime>, StepSlices)>,
+    debts: Vec<(TapId, CaptureTime)>,
+    late_packets: u64,
+}
+
+impl Backlog {
+    fn step(&mut self, args: &Args, step: Range<CaptureTime>, slices: &mut StepSlices) {
+        let cut_from = args.profile.start() + Micros::from_duration(args.warm_up);
+        let is_cut = (cut_from..cut_from + Micros::from_duration(args.cut)).contains(&step.start);
+        self.late = self.owed.drain(..if is_cut { 0 } else { self.owed.len().min(4) }).collect();
+        self.late_packets += self.late.iter().map(|(_, slices)| packets_in(slices)).sum::<u64>();
+        if is_cut || !self.owed.is_empty() {
+            self.owed.push_back((step, slices.extract_if(.., |own| usize::from(own.0) % SITES == 0).collect()));
+        }
+        let taps = (0..args.profile.taps() as TapId).step_by(SITES);
+        self.debts = taps.filter_map(|tap| Some((tap, self.owed.front()?.0.start))).collect();
+    }
+}
+
+fn packets_in(slices: &StepSlices) -> u64 {
+    slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum()
+}
+
+fn of_shard(slices: &StepSlices, shard: usize) -> Vec<(TapId, &[u8])> {
+    let own = slices.iter().filter(|(_, slice)| usize::from(slice.shard) == shard);
+    own.map(|(tap, slice)| (*tap, &slice.bytes[..])).collect()
+}
+
 pub fn run(args: &Args) {
     let step = Micros::from_duration(args.step);
     let first = crosstap_slice::Grid::new(step).floor(args.profile.start());
@@ -58,7 +96,7 @@ pub fn run(args: &Args) {
     let feeds: Vec<_> = (0..args.threads).map(|thread| generate(args, thread, starts.clone())).collect();
     let mut nodes: Vec<_> = args.commit.iter().map(|&interval| Node::new(args, interval)).collect();
     let mut scratch = TrackerScratch::default();
-    let (mut packets, mut warm_packets) = (0, 0);
+    let (mut packets, mut warm_packets, mut backlog) = (0, 0, Backlog::default());
     for &start in &starts {
         if start - first == Micros::from_duration(args.warm_up) {
             warm_packets = packets;
@@ -66,9 +104,10 @@ pub fn run(args: &Args) {
         }
         let mut slices: StepSlices = feeds.iter().flat_map(|feed| feed.recv().unwrap()).collect();
         slices.sort_by_key(|(tap, slice)| (slice.shard, *tap));
-        packets += slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum::<u64>();
+        packets += packets_in(&slices);
+        backlog.step(args, start..start + step, &mut slices);
         for node in &mut nodes {
-            node.step(&mut scratch, start..start + step, &slices);
+            node.step(&mut scratch, start..start + step, &slices, &backlog);
         }
     }
     let seconds = (args.profile.duration() - args.warm_up).as_secs_f64();
@@ -77,6 +116,9 @@ pub fn run(args: &Args) {
         packets - warm_packets,
         ByteSize(scratch.memory_bytes() as u64)
     );
+    if !args.cut.is_zero() {
+        println!("{} of them late", backlog.late_packets);
+    }
     let trackers = || nodes.iter().flat_map(|node| &node.shards).map(|shard| &shard.tracker);
     println!(
         "{} half-open and {} established in {} B counted",
@@ -247,7 +289,7 @@ impl Node {
             tracker.set_budget(args.budget.map_or(usize::MAX, |budget| budget.as_u64() as usize));
             Shard { tracker, deltas: VecDeque::new() }
         });
-        let taps = (0..args.profile.taps()).map(|tap| (format!("tap{tap}"), format!("site{}", tap % 7)));
+        let taps = (0..args.profile.taps()).map(|tap| (format!("tap{tap}"), format!("site{}", tap % SITES)));
         Node {
             exporter: args
                 .export
@@ -264,16 +306,20 @@ impl Node {
     fn step(
         &mut self,
         scratch: &mut TrackerScratch,
-        step: std::ops::Range<CaptureTime>,
+        step: Range<CaptureTime>,
         slices: &StepSlices,
+        backlog: &Backlog,
     ) {
         let totals = &mut self.totals;
         let [mut analyse, mut advance] = [&mut totals.analyse, &mut totals.advance].map(std::mem::take);
         let (mut delta, earlier_bytes) = (Vec::new(), totals.delta_bytes);
         for (number, Shard { tracker, deltas }) in self.shards.iter_mut().enumerate() {
-            let own = slices.iter().filter(|(_, slice)| usize::from(slice.shard) == number);
-            let own: Vec<_> = own.map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
+            let own = of_shard(slices, number);
             let mut out = Export { totals, sightings: &mut self.sightings, exporter: &mut self.exporter };
+            for (step, slices) in &backlog.late {
+                analyse.add(|| tracker.analyse_late(scratch, step.clone(), &of_shard(slices, number), &mut out));
+            }
+            tracker.set_owed(&backlog.debts);
             analyse.add(|| tracker.analyse(scratch, step.clone(), &own, &mut out));
             advance.add(|| tracker.advance(step.end, &mut out));
             totals.peak_bytes = totals.peak_bytes.max(tracker.memory_bytes());
