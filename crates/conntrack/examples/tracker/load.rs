@@ -73,7 +73,8 @@ impl Backlog {
         self.late = self.owed.drain(..if is_cut { 0 } else { self.owed.len().min(4) }).collect();
         self.late_packets += self.late.iter().map(|(_, slices)| packets_in(slices)).sum::<u64>();
         if is_cut || !self.owed.is_empty() {
-            self.owed.push_back((step, slices.extract_if(.., |own| usize::from(own.0) % SITES == 0).collect()));
+            self.owed
+                .push_back((step, slices.extract_if(.., |own| usize::from(own.0) % SITES == 0).collect()));
         }
         let taps = (0..args.profile.taps() as TapId).step_by(SITES);
         self.debts = taps.filter_map(|tap| Some((tap, self.owed.front()?.0.start))).collect();
@@ -317,7 +318,8 @@ impl Node {
             let own = of_shard(slices, number);
             let mut out = Export { totals, sightings: &mut self.sightings, exporter: &mut self.exporter };
             for (step, slices) in &backlog.late {
-                analyse.add(|| tracker.analyse_late(scratch, step.clone(), &of_shard(slices, number), &mut out));
+                analyse
+                    .add(|| tracker.analyse_late(scratch, step.clone(), &of_shard(slices, number), &mut out));
             }
             tracker.set_owed(&backlog.debts);
             analyse.add(|| tracker.analyse(scratch, step.clone(), &own, &mut out));

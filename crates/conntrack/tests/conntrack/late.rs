@@ -144,6 +144,20 @@ fn only_the_records_that_close_in_a_stall_and_those_with_late_packets_are_partia
 }
 
 #[test]
+fn late_packets_that_are_only_counted_keep_their_volume_and_leave_no_gap() {
+    let copied = transfer(1, [0, 0], 0..60).into_iter().flat_map(|(_, packet)| [(0, packet), (1, packet)]);
+    for sightings in [copied.collect(), transfer(1, [0, 1], 0..60), transfer(1, [1, 0], 0..60)] {
+        let (sightings, run) = (in_order(sightings), Run::with_stall(1, 14..28));
+        let [late, right] = [run.play(&sightings).0, run.without_stalls(&sightings).0].map(|records| {
+            let [record] = &records[..] else { panic!("{records:?}") };
+            [&record.c2s, &record.s2c]
+                .map(|own| (own.packets, own.bytes, own.last_seq, own.gap_bytes, own.retransmissions))
+        });
+        assert_eq!(late, right);
+    }
+}
+
+#[test]
 fn a_late_syn_gives_its_connection_its_true_start_and_its_count_that_minute() {
     // The server is seen on time, and is counted by itself before the client's packets come.
     let mut sightings = transfer(1, [1, 0], 60..100);

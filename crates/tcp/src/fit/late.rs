@@ -64,13 +64,6 @@ impl Connection {
         };
         Some(LateClaim { is_proved, distance: Reverse(before.max(after)), fit })
     }
-
-    /// Takes a late segment that it has claimed. Its record begins no later than that.
-    pub fn take_late(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        // The compact form holds only times that ascend.
-        self.edit(rules, |full| full.first = full.first.min(segment.time));
-        self.observe_by_general_path(tap, segment, rules);
-    }
 }
 
 impl FullState {

@@ -1,12 +1,12 @@
 //! Gives late packets to a key's connections, with their own times.
 //!
 //! If the key has had nothing later, and none of its records has closed meanwhile, they go the usual way. Otherwise each goes
-//! to the open or closed connection that has the surest claim.
+//! to the open or closed connection that has the surest claim, which also counts those that carry on from it.
 
 use crosstap_packet::batch::KeyPackets;
 use crosstap_packet::{Segment, TapId};
 use crosstap_tcp::{Bound, Packets, Siblings};
-use crosstap_timing::MICROSECOND;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::{SiblingSet, Sightings, list_in_order};
 use crate::booking::lines::next_line;
@@ -31,21 +31,28 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         while let Some(now) = packets.next_time(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
             self.close_expired(now);
-            if (0..self.slots.len()).all(|member| self.last_seen(member) <= now)
-                && !self.state.dormant.has_closed_since(self.key, self.hash, now, &self.state.time)
-                && !(self.slots.is_empty() && self.state.dormant.concerns(self.key, self.hash))
-            {
+            if !self.is_out_of_turn(now) {
                 return self.absorb(packets);
             }
             let Some((tap, segment)) = packets.pop(Bound::NONE) else { return };
             if let Some(taker) = self.place_late(tap, &segment) {
-                let period = Bound { last: next_line(now) - MICROSECOND, heeds_dormant: true, ..Bound::NONE };
-                self.extend(self.slots[taker], packets, period);
+                let period = Bound { last: next_line(now) - MICROSECOND, ..Bound::NONE };
+                let rules = *self.state.time.rules();
+                self.edit(taker, |connection| connection.count_following(&segment, packets, period, &rules));
+            }
+            if self.slots.len() > 1 {
+                self.sort();
             }
         }
     }
 
-    /// Returns the member that may go on with the packets that fit it, if it has no rival.
+    fn is_out_of_turn(&self, now: CaptureTime) -> bool {
+        (0..self.slots.len()).any(|member| self.read(member, |known| known.has_passed(now)))
+            || self.state.dormant.has_closed_since(self.key, self.hash, now, &self.state.time)
+            || (self.slots.is_empty() && self.state.dormant.concerns(self.key, self.hash))
+    }
+
+    /// Returns the member that has taken it, unless that is a new connection.
     fn place_late(&mut self, tap: TapId, segment: &Segment) -> Option<usize> {
         let rules = *self.state.time.rules();
         let claim =
@@ -63,6 +70,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
             let entry =
                 Entry { key: *self.key, sibling_id: self.free_id(), reasons: EntryReasons::default(), conn };
             self.slots.push(self.store.insert(self.hash, entry, &self.state.hasher));
+            Some(self.slots.len() - 1)
         } else if let Some((_, taker)) = best {
             self.begin_piece(taker, segment.time);
             self.prepare_full(taker);
@@ -72,10 +80,10 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
                 entry.conn.exposed_since = entry.conn.exposed_since.min(segment.time);
             });
             self.edit(taker, |connection| connection.take_late(tap, segment, &rules));
+            Some(taker)
         } else {
             self.open_beside(tap, segment);
+            None
         }
-        self.sort();
-        (self.slots.len() == 1).then_some(0)
     }
 }
