@@ -2,7 +2,7 @@
 --   CREATE VIEW late_gaps AS SELECT * FROM file('/var/lib/crosstap/records/late-gaps/**/*.json', LineAsString, 'line String');
 --   CREATE VIEW records AS SELECT * FROM file('/var/lib/crosstap/records/**/*.parquet');
 -- or s3('https://HOST/BUCKET/PREFIX/...') in place of file(). ClickHouse takes the columns from one file, so
--- while a sink holds files of both version 1 and version 2, define the records so:
+-- while a sink holds files of several versions, define the records so:
 --   CREATE VIEW records AS SELECT *, _path IN (
 --       SELECT _path FROM file('/var/lib/crosstap/records/**/*.parquet', ParquetMetadata) WHERE num_columns = 63
 --   ) AS version_1 FROM file('/var/lib/crosstap/records/**/*.parquet') SETTINGS schema_inference_mode = 'union';
@@ -21,7 +21,7 @@ FROM (
     FROM merge('^(late_gaps|crosstap_progress)$')
 ) WHERE startsWith(key, 'records gaps ') GROUP BY minute;
 
--- The records with the marks of late gaps, in place of `records`. Those of version 1 get the two columns that they lack.
+-- The records with the marks of late gaps, in place of `records`. Those of earlier versions get the columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
 WITH
     arrayFilter(gap -> coalesce(gap.2 <= last_seen AND last_seen < gap.3, 0)
@@ -34,15 +34,19 @@ WITH
     arrayFilter(reason -> has(stored.partial_reasons, reason) OR has(late_reasons, reason),
         ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel']) AS reasons,
     arraySort(arrayDistinct(arrayConcat(stored.missing_taps, late_taps))) AS missing
-SELECT stored.* EXCEPT (resumes, is_old) REPLACE (toBool(notEmpty(reasons)) AS partial, reasons AS partial_reasons, missing AS missing_taps),
+SELECT stored.* EXCEPT (resumes, is_old, own_nat, own_leg, own_nat_end) REPLACE (toBool(notEmpty(reasons)) AS partial, reasons AS partial_reasons, missing AS missing_taps),
     resumes AS resumed_from,
     multiIf(empty(reasons), NULL,
         NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], reasons) OR (hasAny(missing, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
         'own_taps', has(reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
+    own_nat AS nat, own_leg AS leg, own_nat_end AS nat_end,
     is_old AS version_1
 FROM (
-    SELECT * EXCEPT '^(resumed_from|partial_scope|version_1|ip_version|batch)$',
+    SELECT * EXCEPT '^(resumed_from|partial_scope|nat|leg|nat_end|version_1|ip_version|batch)$',
+        coalesce(COLUMNS('^nat$'), NULL::Nullable(String)) AS own_nat,
+        coalesce(COLUMNS('^leg$'), NULL::Nullable(String)) AS own_leg,
+        coalesce(COLUMNS('^nat_end$'), NULL::Nullable(String)) AS own_nat_end,
         coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
         coalesce(COLUMNS('^version_1$'), empty([COLUMNS('^resumed_from$')])) AS is_old
     FROM records
@@ -222,6 +226,9 @@ SELECT
         OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], partial_reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
         'own_taps', has(partial_reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
+    argMin(p.nat, p.first_seen) AS nat,
+    argMin(p.leg, p.first_seen) AS leg,
+    argMin(p.nat_end, p.first_seen) AS nat_end,
     count() AS pieces
 FROM pieces AS p GROUP BY client_ip, client_port, server_ip, server_port, began;
 

@@ -42,7 +42,8 @@ WITH gaps_by_minute AS (
             if([1 FOR gap IN near IF began < gap.retried_before AND gap.tap NOT IN late_taps] != [], 'after_gap', '')] AS late_reasons
     FROM (
         FROM read_parquet(getvariable('records'), union_by_name = true, filename = true)
-        UNION ALL BY NAME SELECT NULL::TIMESTAMPTZ AS resumed_from, NULL::VARCHAR AS partial_scope WHERE false
+        UNION ALL BY NAME SELECT NULL::TIMESTAMPTZ AS resumed_from, NULL::VARCHAR AS partial_scope,
+            NULL::VARCHAR AS nat, NULL::VARCHAR AS leg, NULL::VARCHAR AS nat_end WHERE false
     ) LEFT JOIN gaps_by_minute ON minute = epoch_us(last_seen) // 60000000
 ), marked AS NOT MATERIALIZED (
     SELECT * EXCLUDE (began, near, late_taps, late_reasons) REPLACE (
@@ -196,6 +197,7 @@ WITH resumed AS MATERIALIZED (
         arg_max(s2c_last_seq, last_seen) AS s2c_last_seq,
         if(bool_or(is_origin), NULL, arg_min_null(resumed_from, first_seen)) AS resumed_from,
         NULL AS partial_scope,
+        arg_min(nat, first_seen) AS nat, arg_min(leg, first_seen) AS leg, arg_min(nat_end, first_seen) AS nat_end,
         count(*) AS pieces,
         coalesce(arg_min(answer, first_seen) FILTER (answer != 'half_open'), max(answer)) AS late_answer
     FROM ranked GROUP BY client_ip, client_port, server_ip, server_port, began

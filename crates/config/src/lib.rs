@@ -6,7 +6,9 @@
 mod certificate;
 mod credentials;
 mod directory;
+mod fault;
 mod names;
+mod nats;
 mod parse;
 mod render;
 mod renewal;
@@ -19,8 +21,12 @@ use std::time::Duration;
 use bytesize::ByteSize;
 pub use certificate::Certificate;
 pub use credentials::{Credentials, DEFAULT_VALIDITY, EARLIEST_ISSUE};
+pub use crosstap_record::Nat;
 pub use directory::{FILE_NAME, TICKET_FILE, create, create_valid_for, remove_ticket, ticket_time};
+pub use fault::ConfigError;
 pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
+pub use nats::load_nats;
+pub use render::render_nat;
 pub use renewal::{
     ALL_PARTIES, REVOKED_FILE, issue, parties_named, read_revocations, renew, revocations_path,
     write_revocations,
@@ -44,6 +50,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The path by which `dir` was reached, if that is another. Files that are watched follow a link in it that is switched.
     pub linked_dir: Option<PathBuf>,
+    /// The file's name in `dir`.
+    pub file_name: PathBuf,
     pub shards: u16,
     pub copies: u8,
     pub batch: Duration,
@@ -64,6 +72,7 @@ pub struct Config {
     pub nodes: Vec<NodeEntry>,
     /// Sorted by name after loading.
     pub taps: Vec<TapEntry>,
+    pub nats: Vec<Nat>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -85,31 +94,6 @@ pub struct TapEntry {
 
 const NOT_FOUND: &str = "no such file; give the cluster's directory with --config or CROSSTAP_CONFIG, \
     or create a cluster with `crosstap up` or `crosstap init`";
-
-#[derive(Debug, thiserror::Error)]
-pub enum ConfigError {
-    #[error("{}: {cause}", path.display())]
-    Io { path: PathBuf, cause: std::io::Error },
-    /// An error in the configuration file.
-    #[error("{}:{line}: {message}", path.display())]
-    Line { path: PathBuf, line: usize, message: String },
-    /// An error in a file or directory as a whole.
-    #[error("{}: {message}", path.display())]
-    File { path: PathBuf, message: String },
-    /// An error in a setting that is in no file yet.
-    #[error("{0}")]
-    Setting(String),
-}
-
-impl ConfigError {
-    fn io(path: &Path) -> impl FnOnce(std::io::Error) -> Self {
-        move |cause| Self::Io { path: path.to_owned(), cause }
-    }
-
-    fn file(path: &Path, message: impl ToString) -> Self {
-        Self::File { path: path.to_owned(), message: message.to_string() }
-    }
-}
 
 impl Default for Config {
     /// The default settings, with no nodes and no taps.
@@ -134,6 +118,8 @@ impl Default for Config {
             memory: None,
             nodes: Vec::new(),
             taps: Vec::new(),
+            nats: Vec::new(),
+            file_name: FILE_NAME.into(),
         }
     }
 }
@@ -156,13 +142,9 @@ impl Config {
             dir = start.canonicalize().map_err(ConfigError::io(&path))?.components().chain(rest).collect();
         }
         let linked_dir = Some(dir).filter(|dir| *dir != real_dir);
-        parse::parse(&text, real_dir, linked_dir).map_err(|fault| match fault.offset {
-            Some(offset) => {
-                let line = parse::line_number(&text, offset);
-                ConfigError::Line { path, line, message: fault.message }
-            }
-            None => ConfigError::File { path, message: fault.message },
-        })
+        let config =
+            parse::parse(&text, real_dir, linked_dir).map_err(|fault| fault.in_file(&path, &text))?;
+        Ok(Config { file_name: path.file_name().unwrap_or_default().into(), ..config })
     }
 
     /// Holds settings that are in no file to the ranges and relations of those that are.

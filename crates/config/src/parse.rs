@@ -1,6 +1,6 @@
 //! From the file's text to a checked [`Config`].
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,7 +12,9 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use crate::credentials::YEAR;
+use crate::fault::{ConfigFault, Text, checked, distinct};
 use crate::names::{check_address, check_listen_address, check_name};
+use crate::nats::{self, RawNat};
 use crate::{Config, DEFAULT_SITE, IDLE_TIMEOUTS, MAX_SKEW, MIN_MEMORY, NodeEntry, RESUME_WINDOWS, TapEntry};
 
 pub(crate) const VERSION: i64 = 1;
@@ -23,21 +25,7 @@ const UNSTATED_BATCH: Duration = Duration::from_millis(250);
 const RETENTION_PERIODS: RangeInclusive<Duration> = Duration::from_secs(3600)..=YEAR.saturating_mul(100);
 const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
-const EXCERPT_CHARS: usize = 60;
 
-pub(crate) struct ConfigFault {
-    /// The byte of the text at which the fault lies, if it has a place.
-    pub offset: Option<usize>,
-    pub message: String,
-}
-
-impl ConfigFault {
-    fn at<T>(value: &Spanned<T>, key: &str, message: impl std::fmt::Display) -> Self {
-        Self { offset: Some(value.span().start), message: format!("{key}: {message}") }
-    }
-}
-
-type Text = Spanned<String>;
 /// A duration or size. Read as any value, so that a bare number gets advice about units.
 type Quantity = Option<Spanned<toml::Value>>;
 
@@ -75,6 +63,8 @@ struct RawConfig {
     node: Vec<RawNode>,
     #[serde(default)]
     tap: Vec<RawTap>,
+    #[serde(default)]
+    nat: Vec<RawNat>,
 }
 
 #[derive(Deserialize)]
@@ -103,14 +93,7 @@ struct RawTap {
 /// Parses a file that lies in `dir`.
 pub(crate) fn parse(text: &str, dir: PathBuf, linked_dir: Option<PathBuf>) -> Result<Config, ConfigFault> {
     let watched = |path| linked_dir.as_ref().unwrap_or(&dir).join(path);
-    let syntax = |error: toml::de::Error| {
-        let offset = error.span().map(|span| span.start);
-        let line = offset.and_then(|offset| text.lines().nth(line_number(text, offset) - 1));
-        // Quoting shows up invisible characters.
-        let excerpt =
-            line.map(|line| format!(", in {:?}", line.chars().take(EXCERPT_CHARS).collect::<String>()));
-        ConfigFault { offset, message: format!("{}{}", error.message(), excerpt.unwrap_or_default()) }
-    };
+    let syntax = |error| ConfigFault::of_syntax(text, &error);
     // The version comes first, because a later version's keys are unknown here.
     let versioned: Versioned = toml::from_str(text).map_err(syntax)?;
     if let Some(version) = versioned.version.filter(|version| *version.get_ref() != VERSION) {
@@ -124,7 +107,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf, linked_dir: Option<PathBuf>) -> Re
 
     let default = Config::default();
     let (ms, s) = (Duration::from_millis, Duration::from_secs);
-    let config = Config {
+    let mut config = Config {
         shards: file.shards.as_ref().map_or(Ok(default.shards), shards)?,
         copies: file.copies.as_ref().map_or(Ok(default.copies), copies)?,
         batch: duration("batch", &file.batch, UNSTATED_BATCH, ms(1)..=s(10))?,
@@ -155,9 +138,12 @@ pub(crate) fn parse(text: &str, dir: PathBuf, linked_dir: Option<PathBuf>) -> Re
         memory: file.memory.as_ref().map(memory).transpose()?,
         nodes: nodes(&file.node)?,
         taps: taps(&file.tap)?,
+        nats: Vec::new(),
+        file_name: default.file_name,
         dir,
         linked_dir,
     };
+    config.nats = nats::parse(&file.nat, &Vec::from_iter(config.taps.iter().map(|tap| &*tap.name)))?;
 
     one_spelling(
         file.node.iter().map(|node| &node.site).chain(file.tap.iter().map(|tap| &tap.site)).flatten(),
@@ -171,10 +157,6 @@ pub(crate) fn parse(text: &str, dir: PathBuf, linked_dir: Option<PathBuf>) -> Re
     shorter(max_skew, Micros::ZERO, max_lag, "a tap with a slow clock would count as late")?;
     shorter(max_skew, Micros::ZERO, idle_timeout, "skew would split connections")?;
     Ok(config)
-}
-
-pub(crate) fn line_number(text: &str, offset: usize) -> usize {
-    1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
 }
 
 /// A site spelled two ways would pass for two, and could then hold both copies of a commit.
@@ -279,26 +261,8 @@ fn sink(value: &Text, dir: &std::path::Path) -> Result<String, ConfigFault> {
     }
 }
 
-fn checked(key: &str, value: &Text, check: fn(&str) -> Result<(), String>) -> Result<String, ConfigFault> {
-    check(value.get_ref()).map_err(|message| ConfigFault::at(value, key, message))?;
-    Ok(value.get_ref().clone())
-}
-
 fn site(value: &Option<Text>) -> Result<String, ConfigFault> {
     value.as_ref().map_or(Ok(DEFAULT_SITE.into()), |site| checked("site", site, check_name))
-}
-
-fn distinct<'a>(key: &str, values: impl Iterator<Item = &'a Text>, most: usize) -> Result<(), ConfigFault> {
-    let mut seen = HashSet::new();
-    for value in values {
-        if !seen.insert(value.get_ref()) {
-            return Err(ConfigFault::at(value, key, format!("{:?} is given twice", value.get_ref())));
-        }
-        if seen.len() > most {
-            return Err(ConfigFault::at(value, key, format!("a cluster has at most {most}")));
-        }
-    }
-    Ok(())
 }
 
 fn nodes(nodes: &[RawNode]) -> Result<Vec<NodeEntry>, ConfigFault> {

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use crosstap_packet::{FlowKey, TapId, prefetch_bytes};
-use crosstap_record::{Bare, BareShape, Taps};
+use crosstap_record::{Bare, BareShape, NatLeg, Record, Taps};
 
 use crate::layout::minute_of;
 
@@ -19,20 +19,34 @@ pub struct BareBatches {
     places: foldhash::HashMap<BareBatchKey, u32>,
     batches: Vec<BareBatch>,
     /// Numbers the lists of missing taps from one on. Zero stands for none.
-    missing: foldhash::HashMap<Taps, usize>,
+    missing: foldhash::HashMap<Taps, u32>,
     /// The latest row's key and the place of its batch, since the next row often has the same.
     latest: Option<(BareBatchKey, usize)>,
     memory_bytes: usize,
     sorter: IsnSorter,
 }
 
-/// The shape's number with the IP version, the minute, and the number of the missing taps.
-type BareBatchKey = (u128, u64, usize);
+/// The shape's number with the IP version, the minute, and the numbers of the leg and of the missing taps.
+type BareBatchKey = (u128, u64, u64);
+
+/// What a batch's rows have in common beside their shape.
+#[derive(Default)]
+pub struct Common {
+    missing_taps: Taps,
+    nat: Option<NatLeg>,
+}
+
+impl Common {
+    #[inline]
+    pub fn record(&self, row: &Bare) -> Record {
+        Record { nat: self.nat, ..row.record(self.missing_taps.clone()) }
+    }
+}
 
 #[derive(Default)]
 struct BareBatch {
     rows: Vec<Bare>,
-    missing_taps: Taps,
+    common: Common,
     /// A row that stands for those that have left the batch.
     like: Option<Bare>,
     /// How many of those had each [route](Bare::route), and the least of their RTTs.
@@ -42,22 +56,38 @@ struct BareBatch {
 /// Takes what leaves the batches.
 pub trait Taker {
     /// Rows of one shape, IP version and minute.
-    fn rows(&mut self, rows: &[Bare], missing_taps: &Taps);
+    fn rows(&mut self, rows: &[Bare], common: &Common);
     /// Later, for every route among them: a row that has the least RTT, and their number. Its endpoints are any row's.
-    fn route(&mut self, like: &Bare, connections: u32, missing_taps: &Taps);
+    fn route(&mut self, like: &Bare, connections: u32, common: &Common);
 }
 
 impl BareBatches {
-    pub fn push(&mut self, rows: &[Bare], missing_taps: &[TapId], taker: &mut impl Taker) {
-        let new = self.missing.len() + 1;
+    /// `leg_of` says which leg of a NAT a row is.
+    #[inline(always)]
+    pub fn push<T: Taker>(
+        &mut self,
+        rows: &[Bare],
+        missing_taps: &[TapId],
+        taker: &mut T,
+        leg_of: impl Fn(&T, &Bare) -> Option<NatLeg>,
+    ) {
+        let new = self.missing.len() as u32 + 1;
         let missing =
             if missing_taps.is_empty() { 0 } else { *self.missing.entry(missing_taps.into()).or_insert(new) };
         for row in rows {
             let is_v6 = matches!(row.key, FlowKey::V6(_));
-            let kind = (row.shape.number() | u128::from(is_v6) << 120, minute_of(row.last_seen()), missing);
+            let nat = leg_of(taker, row);
+            let leg = nat.map_or(0, |NatLeg { nat, leg, end }| {
+                1 + (u64::from(nat) << 2 | (leg as u64) << 1 | end as u64)
+            });
+            let kind = (
+                row.shape.number() | u128::from(is_v6) << 120,
+                minute_of(row.last_seen()),
+                leg << 32 | u64::from(missing),
+            );
             let place = match self.latest {
                 Some((latest, place)) if latest == kind => place,
-                _ => self.find(kind, missing_taps),
+                _ => self.find(kind, missing_taps, nat),
             };
             let batch = &mut self.batches[place];
             if batch.rows.len() == batch.rows.capacity() {
@@ -78,12 +108,13 @@ impl BareBatches {
     }
 
     #[inline]
-    fn find(&mut self, kind: BareBatchKey, missing_taps: &[TapId]) -> usize {
+    fn find(&mut self, kind: BareBatchKey, missing_taps: &[TapId], nat: Option<NatLeg>) -> usize {
         let place = match self.places.entry(kind) {
             Entry::Occupied(known) => *known.get() as usize,
             Entry::Vacant(new) => {
                 new.insert(self.batches.len() as u32);
-                self.batches.push(BareBatch { missing_taps: missing_taps.into(), ..BareBatch::default() });
+                let common = Common { missing_taps: missing_taps.into(), nat };
+                self.batches.push(BareBatch { common, ..BareBatch::default() });
                 self.memory_bytes += 2 * size_of_val(missing_taps);
                 self.batches.len() - 1
             }
@@ -102,7 +133,7 @@ impl BareBatches {
             for (route, (connections, rtt_us)) in sorted(batch.routes) {
                 let [a, b, c, d, e, f, g, h] = std::array::from_fn(|at| (route >> (16 * at)) as TapId);
                 (like.taps, like.rtt_taps, like.server_rtt_us) = ([[a, b, c], [d, e, f]], [g, h], rtt_us);
-                taker.route(&like, connections, &batch.missing_taps);
+                taker.route(&like, connections, &batch.common);
             }
         }
         self.sorter = IsnSorter::default();
@@ -119,11 +150,11 @@ impl BareBatch {
     #[inline(never)]
     fn flush(&mut self, sorter: &mut IsnSorter, taker: &mut impl Taker) {
         let Some(&first) = self.rows.first() else { return };
-        taker.rows(sorter.by_isn(&self.rows), &self.missing_taps);
+        taker.rows(sorter.by_isn(&self.rows), &self.common);
         self.like = Some(first);
         let BareShape { is_booked, rtt_mixes_clocks, .. } = first.shape;
         // Any other row adds nothing to the summaries.
-        if !is_booked || rtt_mixes_clocks == Some(true) || !self.missing_taps.is_empty() {
+        if !is_booked || rtt_mixes_clocks == Some(true) || !self.common.missing_taps.is_empty() {
             // A step's connections close tap by tap, so most have the route of the one before.
             for rows in self.rows.chunk_by(|a, b| a.route() == b.route()) {
                 let route = rows[0].route().iter().rev().fold(0, |route, &tap| route << 16 | u128::from(tap));

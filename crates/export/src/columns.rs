@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use crosstap_packet::TapId;
 use crosstap_record::{
-    Direction, Ending, Handshake, Inferred, PartialReason, PartialReasons, PartialScope, Path, Record,
-    TakenBack, Taps, Visibility,
+    Direction, End, Ending, Handshake, Inferred, Leg, NatLeg, PartialReason, PartialReasons, PartialScope,
+    Path, Record, TakenBack, Taps, Visibility,
 };
 use crosstap_timing::CaptureTime;
 
@@ -48,6 +48,9 @@ pub enum Vocabulary {
     Reason,
     Scope,
     Tap,
+    Nat,
+    Leg,
+    End,
 }
 
 impl Vocabulary {
@@ -61,10 +64,13 @@ impl Vocabulary {
             Vocabulary::Reason => PartialReason::ALL[index].as_str(),
             Vocabulary::Scope => PartialScope::ALL[index].as_str(),
             Vocabulary::Tap => labels.tap_name(number),
+            Vocabulary::Nat => labels.nat_name(number),
+            Vocabulary::Leg => Leg::ALL[index].as_str(),
+            Vocabulary::End => End::ALL[index].as_str(),
         }
     }
 
-    /// The inverse of [`Vocabulary::word`]. Taps that `labels` lacks are added to it.
+    /// The inverse of [`Vocabulary::word`]. Taps and NATs that `labels` lacks are added to it.
     pub fn number(self, word: &str, labels: &mut Labels) -> Option<u16> {
         let count = match self {
             Vocabulary::Handshake => Handshake::ALL.len(),
@@ -74,6 +80,9 @@ impl Vocabulary {
             Vocabulary::Reason => PartialReason::ALL.len(),
             Vocabulary::Scope => PartialScope::ALL.len(),
             Vocabulary::Tap => return labels.find_or_add(word),
+            Vocabulary::Nat => return labels.find_or_add_nat(word),
+            Vocabulary::Leg => Leg::ALL.len(),
+            Vocabulary::End => End::ALL.len(),
         };
         (0..count as u16).find(|&number| self.word(number, labels) == word)
     }
@@ -86,9 +95,11 @@ pub struct RecordColumn {
     pub is_nullable: bool,
 }
 
-pub const COLUMN_COUNT: usize = 65;
+pub const COLUMN_COUNT: usize = 68;
 /// New columns go last, so version 1 has the first of today's.
 pub const VERSION_1_COLUMN_COUNT: usize = 63;
+/// Versions 2 to 4 have so many.
+pub const VERSION_2_COLUMN_COUNT: usize = 65;
 
 pub static COLUMNS: LazyLock<Vec<RecordColumn>> = LazyLock::new(|| {
     struct Collect(Vec<RecordColumn>);
@@ -127,6 +138,12 @@ pub trait Visitor {
 /// Shows `visitor` every cell of `record`, in column order. Once inlined, each call sees a constant variant.
 #[inline(always)]
 pub fn visit(record: &Record, visitor: &mut impl Visitor) {
+    visit_as(record, record.nat, visitor);
+}
+
+/// Like [`visit`], with `nat` in place of the record's own.
+#[inline(always)]
+pub(crate) fn visit_as(record: &Record, nat: Option<NatLeg>, visitor: &mut impl Visitor) {
     let (r, v) = (record, visitor);
     v.cell("", "client_ip", Cell::Address(r.client.ip()));
     v.cell("", "client_port", number(Some(r.client.port())));
@@ -155,6 +172,9 @@ pub fn visit(record: &Record, visitor: &mut impl Visitor) {
     visit_direction("s2c_", &r.s2c, v);
     v.cell("", "resumed_from", Cell::Time(r.resumed_from.map(CaptureTime::as_micros).map(signed)));
     v.cell("", "partial_scope", Cell::Word(Vocabulary::Scope, r.partial_scope().map(|scope| scope as u16)));
+    v.cell("", "nat", Cell::Word(Vocabulary::Nat, nat.map(|own| own.nat)));
+    v.cell("", "leg", Cell::Word(Vocabulary::Leg, nat.map(|own| own.leg as u16)));
+    v.cell("", "nat_end", Cell::Word(Vocabulary::End, nat.map(|own| own.end as u16)));
 }
 
 #[inline(always)]
@@ -230,7 +250,17 @@ pub fn assemble(row: &mut impl CellSource) -> Record {
         c2s: assemble_direction(row),
         s2c: assemble_direction(row),
         resumed_from: optional(row).map(CaptureTime::from_micros),
+        nat: {
+            let _partial_scope = row.scalar();
+            nat_leg(row)
+        },
     }
+}
+
+#[inline(always)]
+fn nat_leg(row: &mut impl CellSource) -> Option<NatLeg> {
+    let (nat, leg, end) = (optional(row), optional::<usize>(row), optional::<usize>(row));
+    Some(NatLeg { nat: nat?, leg: Leg::ALL[leg?], end: End::ALL[end?] })
 }
 
 #[inline(always)]

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LateGap, LinkBooking, Record, RecordBatch, Taps, TrackerOutput};
+use crosstap_record::{Bare, Booking, LateGap, LinkBooking, Record, RecordBatch, TrackerOutput};
 use crosstap_timing::CaptureTime;
 
-use crate::batches::{BareBatches, Taker};
+use crate::batches::{BareBatches, Common, Taker};
 use crate::encode::{LevelBuffers, RowGroup, RowGroupBuilder, write_file};
 use crate::layout::DAY_MINUTES;
 use crate::summary::{GapMinutes, PausedMinutes, PausedShard, Summariser, commit_file};
@@ -75,6 +75,9 @@ impl Exporter {
         self.batches.drain(&mut self.writer);
         // The summaries' rows are keyed by numbers that only the present labels explain.
         self.writer.summariser.encode_all(&self.writer.labels);
+        if !labels.nat_names().eq(self.writer.labels.nat_names()) {
+            self.writer.finish_row_groups();
+        }
         self.writer.labels = labels;
     }
 
@@ -113,12 +116,8 @@ impl Exporter {
     /// Takes everything that was pushed since the last cut.
     pub fn cut(&mut self) -> ExportChunk {
         self.batches.drain(&mut self.writer);
-        let ChunkWriter { labels, open, scratch, summariser, gaps, pauses, chunk } = &mut self.writer;
-        let mut scratch = std::mem::take(scratch);
-        for (day, builders) in std::mem::take(open) {
-            let finished = builders.into_iter().flatten().map(|builder| builder.finish(labels, &mut scratch));
-            chunk.row_groups.extend(finished.map(|row_group| (day, row_group)));
-        }
+        self.writer.finish_row_groups();
+        let ChunkWriter { labels, summariser, gaps, pauses, chunk, .. } = &mut self.writer;
         chunk.summaries = std::mem::take(summariser).finish(labels);
         chunk.gaps = gaps.cut(labels);
         chunk.pauses = pauses.cut().collect();
@@ -137,11 +136,20 @@ impl TrackerOutput for Exporter {
             });
             let highest = highest.iter().filter(|_| !rows.is_empty()).chain(missing_taps).max();
             highest.inspect(|&&tap| _ = self.writer.labels.name_ids(tap));
-            self.batches.push(rows, missing_taps, &mut self.writer);
+            if self.writer.labels.has_nats() {
+                self.batches.push(rows, missing_taps, &mut self.writer, |writer, row| {
+                    writer.labels.leg([row.client().0, row.server().0], row.all_taps())
+                });
+            } else {
+                self.batches.push(rows, missing_taps, &mut self.writer, |_, _| None);
+            }
         }
         for record in batch.wide() {
+            let nat =
+                if self.writer.labels.has_nats() { self.writer.labels.leg_of(record) } else { record.nat };
             self.writer.summariser.note_record(record, 1, &self.writer.labels);
-            self.writer.write_like(record, |builder, labels, scratch| builder.push(record, labels, scratch));
+            self.writer
+                .write_like(record, |builder, labels, scratch| builder.push(record, nat, labels, scratch));
         }
     }
 
@@ -155,6 +163,15 @@ impl TrackerOutput for Exporter {
 }
 
 impl ChunkWriter {
+    fn finish_row_groups(&mut self) {
+        let ChunkWriter { labels, open, scratch, chunk, .. } = self;
+        let mut scratch = std::mem::take(scratch);
+        for (day, builders) in std::mem::take(open) {
+            let finished = builders.into_iter().flatten().map(|builder| builder.finish(labels, &mut scratch));
+            chunk.row_groups.extend(finished.map(|row_group| (day, row_group)));
+        }
+    }
+
     /// Lets `write` add to the row group of records that have the shape and the minute of `like`.
     #[inline]
     fn write_like<T>(
@@ -175,8 +192,8 @@ impl ChunkWriter {
 }
 
 impl Taker for ChunkWriter {
-    fn rows(&mut self, mut rows: &[Bare], missing_taps: &Taps) {
-        let like = rows[0].record(missing_taps.clone());
+    fn rows(&mut self, mut rows: &[Bare], common: &Common) {
+        let like = common.record(&rows[0]);
         self.summariser.book_bare_endpoints(&like, rows, &self.labels);
         while rows.first().is_some_and(|row| !row.shape.is_only_booking) {
             let written = self.write_like(&like, |builder, labels, scratch| {
@@ -186,8 +203,8 @@ impl Taker for ChunkWriter {
         }
     }
 
-    fn route(&mut self, like: &Bare, connections: u32, missing_taps: &Taps) {
-        self.summariser.book_bare_taps(like, &like.record(missing_taps.clone()), connections, &self.labels);
+    fn route(&mut self, like: &Bare, connections: u32, common: &Common) {
+        self.summariser.book_bare_taps(like, &common.record(like), connections, &self.labels);
     }
 }
 

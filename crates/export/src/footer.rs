@@ -16,11 +16,11 @@ use std::ops::Range;
 use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader};
 
 use crate::FormatError;
-use crate::columns::{COLUMN_COUNT, VERSION_1_COLUMN_COUNT};
+use crate::columns::{COLUMN_COUNT, VERSION_1_COLUMN_COUNT, VERSION_2_COLUMN_COUNT};
 use crate::encode::SCHEMA;
 
 const FORMAT_KEY: &str = "crosstap.format";
-const FORMAT_VERSION: &str = "4";
+const FORMAT_VERSION: &str = "5";
 /// The file's own path in the sink, by which a copy is told from the original.
 const PATH_KEY: &str = "crosstap.path";
 /// The minutes in which the file has a summary, as ranges such as `5..8 9..10`.
@@ -69,8 +69,8 @@ impl Footer {
             length: Footer::length(tail),
         };
         match (footer.value(FORMAT_KEY), &footer.checksums) {
-            (Some("1"), None) | (Some("2" | "3" | FORMAT_VERSION), Some(_)) => {}
-            (Some("1" | "2" | "3" | FORMAT_VERSION), _) => {
+            (Some("1"), None) | (Some("2" | "3" | "4" | FORMAT_VERSION), Some(_)) => {}
+            (Some("1" | "2" | "3" | "4" | FORMAT_VERSION), _) => {
                 return Err(FormatError::damaged("its checksums are missing"));
             }
             (Some(other), _) => return Err(FormatError::Version(other.to_owned())),
@@ -94,7 +94,11 @@ impl Footer {
 
     /// How many of today's columns the file has.
     pub(crate) fn columns(&self) -> usize {
-        if self.is_version_1() { VERSION_1_COLUMN_COUNT } else { COLUMN_COUNT }
+        match self.value(FORMAT_KEY) {
+            Some("1") => VERSION_1_COLUMN_COUNT,
+            Some(FORMAT_VERSION) => COLUMN_COUNT,
+            _ => VERSION_2_COLUMN_COUNT,
+        }
     }
 
     /// Whether the file is of version 1, whose records do not say which connection they resume.
@@ -112,7 +116,7 @@ impl Footer {
         column: usize,
         chunk: &[u8],
     ) -> Result<(), FormatError> {
-        let index = row_group * SCHEMA.num_columns() + column;
+        let index = row_group * self.metadata.file_metadata().schema_descr().num_columns() + column;
         if self.checksums.as_ref().is_some_and(|all| all.get(index) != Some(&crc32fast::hash(chunk))) {
             let name = &SCHEMA.column(column).path().parts()[0].clone();
             return Err(FormatError::damaged(format!("the checksum of {name} is wrong")));

@@ -1,10 +1,11 @@
 //! The names that users see in place of numbers.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::OnceLock;
 
 use crosstap_packet::TapId;
-use crosstap_record::Taps;
+use crosstap_record::{NatId, NatLeg, Record, Taps};
 use crosstap_timing::SignedMicros;
 
 use crate::PrefixGroups;
@@ -20,6 +21,8 @@ pub struct Labels {
     names: NameTable,
     /// The numbers of each tap's name and site.
     name_ids: Vec<NameIds>,
+    /// The declared NATs, and then those that were found in files.
+    nats: NameTable,
     clock_corrections: BTreeMap<NameId, SignedMicros>,
     /// Each tap's place in the order of the names.
     ranks: OnceLock<Vec<u16>>,
@@ -29,6 +32,8 @@ pub struct Labels {
 struct TapLabel {
     name: String,
     site: String,
+    /// The NATs that have it among their inside taps.
+    inside_of: Vec<NatId>,
 }
 
 /// The ids of a tap's name and of its site's.
@@ -45,6 +50,9 @@ impl Labels {
         for name in labels.groups.names() {
             labels.names.id(name);
         }
+        for nat in labels.groups.nats().declared() {
+            labels.nats.id(&nat.name);
+        }
         taps.into_iter().for_each(|(name, site)| labels.add(name, site));
         labels
     }
@@ -52,7 +60,9 @@ impl Labels {
     fn add(&mut self, name: String, site: String) {
         self.ids.insert(name.clone(), self.taps.len() as TapId);
         self.name_ids.push(NameIds { tap: self.names.id(&name), site: self.names.id(&site) });
-        self.taps.push(TapLabel { name, site });
+        let nats = (0..).zip(self.groups.nats().declared());
+        let inside_of = nats.filter(|(_, nat)| nat.inside_taps.contains(&name)).map(|(id, _)| id).collect();
+        self.taps.push(TapLabel { name, site, inside_of });
         self.ranks.take();
     }
 
@@ -91,6 +101,37 @@ impl Labels {
 
     pub fn groups(&self) -> &PrefixGroups {
         &self.groups
+    }
+
+    pub fn nat_name(&self, nat: NatId) -> &str {
+        self.nats.get(nat.into()).expect("the NAT is in the labels")
+    }
+
+    pub fn nat_names(&self) -> impl Iterator<Item = &str> {
+        (0..).map_while(|id| self.nats.get(id))
+    }
+
+    /// The id of the NAT with this name, which is appended if it is new.
+    pub(crate) fn find_or_add_nat(&mut self, name: &str) -> Option<NatId> {
+        self.nats.id(name).try_into().ok()
+    }
+
+    /// Whether any NAT is declared.
+    #[inline]
+    pub fn has_nats(&self) -> bool {
+        !self.groups.nats().declared().is_empty()
+    }
+
+    /// Which leg of a declared NAT the record is, if any.
+    pub fn leg_of(&self, record: &Record) -> Option<NatLeg> {
+        let taps = record.c2s.taps.iter().chain(&record.s2c.taps).copied();
+        self.leg([record.client.ip(), record.server.ip()], taps)
+    }
+
+    /// The same for a connection with these `ends`, the client first, which these `taps` saw.
+    #[inline]
+    pub(crate) fn leg(&self, ends: [IpAddr; 2], taps: impl Iterator<Item = TapId>) -> Option<NatLeg> {
+        self.groups.nats().leg(ends, taps.flat_map(|tap| &self.taps[usize::from(tap)].inside_of).copied())
     }
 
     pub fn sorted_by_name(&self, taps: &[TapId]) -> Taps {

@@ -1,40 +1,63 @@
-//! Reads the operator's prefix groups and table of autonomous systems, and reads them again when they change.
+//! Reads the operator's prefix groups, table of autonomous systems and NATs, and reads them again when they change.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use crosstap_config::Config;
-use crosstap_export::{AutonomousSystems, PrefixGroups};
+use crosstap_config::{Config, ConfigError, Nat};
+use crosstap_export::{AutonomousSystems, Nats, PrefixGroups};
 use crosstap_sink::off_thread;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Each file's inode, length and time of change, if it is there. Unlike the time of modification, no copy keeps that.
-type Stamps = [Option<(u64, u64, i64, i64)>; 2];
+type Stamps = [Option<(u64, u64, i64, i64)>; 3];
 
-/// The two files, and how they were when they were last read and last looked at.
+/// The files, and how they were when they were last read and last looked at.
 #[derive(Clone)]
 pub struct AddressLists {
     prefix_groups: Option<PathBuf>,
     autonomous_systems: Option<PathBuf>,
+    nats: Option<NatFile>,
     read: Stamps,
     seen: Stamps,
 }
 
+#[derive(Clone)]
+enum NatFile {
+    /// With its NATs until the first load, since it has just been read, and may be a pipe.
+    Configuration(PathBuf, Option<Vec<Nat>>),
+    /// It is there for its NATs alone.
+    Own(PathBuf),
+}
+
 impl AddressLists {
     pub fn new(prefix_groups: Option<PathBuf>, autonomous_systems: Option<PathBuf>) -> AddressLists {
-        AddressLists { prefix_groups, autonomous_systems, read: Stamps::default(), seen: Stamps::default() }
+        AddressLists {
+            prefix_groups,
+            autonomous_systems,
+            nats: None,
+            read: Stamps::default(),
+            seen: Stamps::default(),
+        }
     }
 
     pub fn of(config: &Config) -> AddressLists {
-        AddressLists::new(config.prefix_groups.clone(), config.autonomous_systems.clone())
+        let lists = AddressLists::new(config.prefix_groups.clone(), config.autonomous_systems.clone());
+        let path = config.linked_dir.as_ref().unwrap_or(&config.dir).join(&config.file_name);
+        AddressLists { nats: Some(NatFile::Configuration(path, Some(config.nats.clone()))), ..lists }
+    }
+
+    /// Adds the file of `[[nat]]` tables, if there is one.
+    pub fn with_nats(self, file: Option<PathBuf>) -> AddressLists {
+        AddressLists { nats: file.map(NatFile::Own), ..self }
     }
 
     pub fn load(&mut self) -> anyhow::Result<PrefixGroups> {
         self.read = self.stamps();
         let groups = self.prefix_groups.as_deref().map(load_groups).transpose()?.unwrap_or_default();
+        let groups = groups.with_nats(self.nats.as_mut().map(load_nats).transpose()?.unwrap_or_default());
         Ok(match &self.autonomous_systems {
             Some(path) => groups.with_systems(load_systems(path)?),
             None => groups,
@@ -43,14 +66,14 @@ impl AddressLists {
 
     /// Gives `apply` each sound new version of the lists.
     pub(crate) async fn watch(mut self, apply: impl Fn(PrefixGroups)) {
-        while self.prefix_groups.is_some() || self.autonomous_systems.is_some() {
+        while self.files().iter().any(Option::is_some) {
             tokio::time::sleep(WATCH_INTERVAL).await;
             let outcome;
             (outcome, self) = off_thread(move || (self.reload(), self)).await;
             match outcome {
                 Some(Ok(groups)) => {
                     apply(groups);
-                    tracing::info!("the changed prefix groups or autonomous systems are in use");
+                    tracing::info!("the changed prefix groups, autonomous systems or NATs are in use");
                 }
                 Some(Err(error)) => tracing::warn!("the earlier lists stay in use: {error:#}"),
                 None => {}
@@ -64,17 +87,24 @@ impl AddressLists {
         let outcome =
             (std::mem::replace(&mut self.seen, now) == now && now != self.read).then(|| self.load());
         // A failure to read may pass while the file stays as it is.
-        let may_pass =
-            |error: &anyhow::Error| error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some();
+        let may_pass = |error: &anyhow::Error| match error.downcast_ref() {
+            Some(ConfigError::Io { cause, .. }) => cause.raw_os_error().is_some(),
+            _ => error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some(),
+        };
         if matches!(&outcome, Some(Err(error)) if may_pass(error)) {
             self.read = Stamps::default();
         }
         outcome
     }
 
+    fn files(&self) -> [Option<&PathBuf>; 3] {
+        let nats = self.nats.as_ref().map(|(NatFile::Configuration(path, _) | NatFile::Own(path))| path);
+        [self.prefix_groups.as_ref(), self.autonomous_systems.as_ref(), nats]
+    }
+
     fn stamps(&self) -> Stamps {
-        [&self.prefix_groups, &self.autonomous_systems].map(|path| {
-            let file = std::fs::metadata(path.as_ref()?).ok()?;
+        self.files().map(|path| {
+            let file = std::fs::metadata(path?).ok()?;
             Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
         })
     }
@@ -88,6 +118,19 @@ fn load_groups(path: &Path) -> anyhow::Result<PrefixGroups> {
         tracing::warn!("{} has no prefixes, so no connection is in any group", named());
     }
     Ok(groups)
+}
+
+fn load_nats(file: &mut NatFile) -> anyhow::Result<Nats> {
+    Ok(Nats::new(match file {
+        NatFile::Configuration(path, read) => {
+            read.take().map_or_else(|| Config::load(path).map(|own| own.nats), Ok)?
+        }
+        NatFile::Own(path) => {
+            let nats = crosstap_config::load_nats(path)?;
+            anyhow::ensure!(!nats.is_empty(), "{} has no [[nat]] table", path.display());
+            nats
+        }
+    }))
 }
 
 fn load_systems(path: &Path) -> anyhow::Result<AutonomousSystems> {

@@ -136,6 +136,7 @@ impl Bare {
             path,
             partial_reasons: self.shape.partial_reasons,
             resumed_from: None,
+            nat: None,
             missing_taps,
             handshake_rtt_us: None,
             rtt_min_us: None,

@@ -5,8 +5,10 @@ mod batch;
 mod booking;
 mod inferred;
 mod late_gap;
+mod nat;
 mod outcome;
 mod passage;
+mod prefix;
 
 use std::net::SocketAddr;
 
@@ -20,8 +22,10 @@ pub use batch::{Closing, RecordBatch, TrackerOutput};
 pub use booking::{Booking, Opening, RttTerms, Sides, Standing, Traffic};
 pub use inferred::{Inferred, TakenBack};
 pub use late_gap::LateGap;
+pub use nat::{NAT64_LENGTHS, Nat, embedded_ipv4};
 pub use outcome::HandshakeOutcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
+pub use prefix::{mask_length, parse_prefix};
 
 /// Taps without repeats, in ascending order.
 pub type Taps = SmallVec<[TapId; 8]>;
@@ -57,6 +61,20 @@ pub struct Record {
     pub s2c: Direction,
     /// In a later piece of a connection, the `first_seen` of its first piece.
     pub resumed_from: Option<CaptureTime>,
+    /// The tracker knows no NAT, and leaves it `None`. Whoever exports the record has the declarations.
+    pub nat: Option<NatLeg>,
+}
+
+/// A NAT's number. Like a tap's, it is explained by labels.
+pub type NatId = u16;
+
+/// A NAT gives a connection a record on each of its sides. This says which one a record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NatLeg {
+    pub nat: NatId,
+    pub leg: Leg,
+    /// The end that the NAT rewrites.
+    pub end: End,
 }
 
 impl Record {
@@ -203,6 +221,22 @@ text_enum! {
         OwnTaps = "own_taps",
         OtherTaps = "other_taps",
         Origin = "origin",
+    }
+}
+
+text_enum! {
+    /// A side of a NAT.
+    Leg {
+        Inside = "inside",
+        Outside = "outside",
+    }
+}
+
+text_enum! {
+    /// An end of a connection. Its number is that of the direction which it sends.
+    End {
+        Client = "client",
+        Server = "server",
     }
 }
 

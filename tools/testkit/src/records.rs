@@ -177,6 +177,7 @@ impl Iterator for RecordMaker {
             c2s,
             s2c: Direction::default(),
             resumed_from: None,
+            nat: None,
         };
         if answered {
             self.answer(&mut record, data);

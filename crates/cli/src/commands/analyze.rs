@@ -14,7 +14,9 @@ use crosstap_analyze::{
     Analysis, AnalysisProgress, AnalysisResult, AnalysisSettings, Rules, RunSink, open_taps,
 };
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
+use crosstap_export::Labels;
 use crosstap_feed::ParseCounters;
+use crosstap_record::Record;
 use crosstap_report::text::{RecordPrinter, TextFormat};
 use crosstap_timing::Micros;
 use humantime::{format_duration, parse_duration};
@@ -68,6 +70,9 @@ pub struct Args {
     /// An MMDB file or a routing table as text, for the summaries to count by autonomous system
     #[arg(long, value_name = "FILE", requires = "out")]
     autonomous_systems: Option<PathBuf>,
+    /// A file with a [[nat]] table for each NAT between the taps, such as a cluster's configuration
+    #[arg(long, value_name = "FILE")]
+    nats: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -75,6 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let settings = args.settings()?;
     let groups =
         crosstap_node::AddressLists::new(args.prefix_groups.clone(), args.autonomous_systems.clone())
+            .with_nats(args.nats.clone())
             .load()?;
     crosstap_host::memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
@@ -93,6 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let taps = open_taps(inputs.with_complete(args.complete.is_stated), settings.rules)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
+    note_absent_taps(&labels);
     analysis.on_progress(progress_printer());
     if was_signalled {
         eprintln!("analysing what the pipes gave before the signal");
@@ -105,7 +112,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         let mut printer = RecordPrinter::new(BufWriter::with_capacity(1 << 16, stdout()), args.format)?;
         printer.fit(output::screen_width());
-        let outcome = analysis.for_each(|record| printer.print(record, &labels).map_err(output_error))?;
+        let outcome = analysis.for_each(|record| {
+            let leg = labels.leg_of(record).map(|leg| Record { nat: Some(leg), ..record.clone() });
+            printer.print(leg.as_ref().unwrap_or(record), &labels).map_err(output_error)
+        })?;
         printer.finish().map_err(output_error)?;
         outcome
     };
@@ -148,6 +158,15 @@ impl Args {
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
             memory_bytes: memory_bytes.try_into()?,
         })
+    }
+}
+
+fn note_absent_taps(labels: &Labels) {
+    for nat in labels.groups().nats().declared() {
+        for tap in nat.inside_taps.iter().chain(&nat.outside_taps).filter(|tap| labels.tap_id(tap).is_none())
+        {
+            eprintln!("NAT {} has the tap {tap}, which is not among the inputs", nat.name);
+        }
     }
 }
 

@@ -49,6 +49,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(systems) = groups.systems() {
         println!("autonomous-systems {} prefixes", systems.prefixes());
     }
+    for nat in &config.nats {
+        println!(
+            "nat              {}, between {} and {}",
+            nat.name,
+            nat.inside_taps.join("+"),
+            nat.outside_taps.join("+")
+        );
+    }
     // A cluster need not have the console's.
     let is_due = |party: &Identity| *party != Identity::Console || config.credentials_path(party).exists();
     println!(

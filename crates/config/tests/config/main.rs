@@ -1,3 +1,4 @@
+mod nats;
 mod renewal;
 
 use std::fs;

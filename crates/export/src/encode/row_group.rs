@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Record};
+use crosstap_record::{Bare, NatLeg, Record};
 use parquet::file::writer::TrackedWrite;
 
 use super::column::{ColumnBuilder, ColumnChunk, LevelBuffers, NULL, VARYING};
@@ -54,8 +54,14 @@ impl RowGroupBuilder {
         })
     }
 
-    pub fn push(&mut self, record: &Record, labels: &Labels, scratch: &mut LevelBuffers) {
-        columns::visit(record, &mut Stager { builder: self, labels, column: 0 });
+    pub fn push(
+        &mut self,
+        record: &Record,
+        nat: Option<NatLeg>,
+        labels: &Labels,
+        scratch: &mut LevelBuffers,
+    ) {
+        columns::visit_as(record, nat, &mut Stager { builder: self, labels, column: 0 });
         self.count_rows(1, scratch);
     }
 

@@ -1,6 +1,7 @@
 //! The operator's named groups of address prefixes.
 
 mod line;
+mod nats;
 mod ranges;
 mod systems;
 mod table;
@@ -10,9 +11,10 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+pub use crosstap_record::parse_prefix;
 use icu_normalizer::ComposingNormalizerBorrowed;
 
-pub use self::line::parse_prefix;
+pub use self::nats::Nats;
 use self::ranges::{AddressBlock, AddressMap};
 pub use self::systems::AutonomousSystems;
 use self::table::ListColumns;
@@ -20,12 +22,14 @@ use self::table::ListColumns;
 /// Every group is a row in every summary file, so their number is limited.
 const MAX_GROUPS: usize = 10_000;
 
-/// Maps an address to the group of the smallest prefix or range that holds it, and perhaps to its autonomous system.
+/// Maps an address to the group of the smallest prefix or range that holds it, and perhaps to its autonomous system
+/// and its NAT.
 #[derive(Clone, Debug, Default)]
 pub struct PrefixGroups {
     names: Vec<String>,
     groups: Arc<AddressMap>,
     systems: Option<Arc<AutonomousSystems>>,
+    nats: Arc<Nats>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,7 +88,11 @@ impl PrefixGroups {
                 return Err(fail(format!("line {} already puts {block} in group {name:?}", earlier.line)));
             }
         }
-        Ok(PrefixGroups { groups: Arc::new(AddressMap::new(blocks.values())?), names, systems: None })
+        Ok(PrefixGroups {
+            groups: Arc::new(AddressMap::new(blocks.values())?),
+            names,
+            ..PrefixGroups::default()
+        })
     }
 
     /// The groups' names, by index.
@@ -105,6 +113,15 @@ impl PrefixGroups {
 
     pub fn with_systems(self, systems: AutonomousSystems) -> PrefixGroups {
         PrefixGroups { systems: Some(Arc::new(systems)), ..self }
+    }
+
+    pub fn with_nats(self, nats: Nats) -> PrefixGroups {
+        PrefixGroups { nats: Arc::new(nats), ..self }
+    }
+
+    #[inline]
+    pub fn nats(&self) -> &Nats {
+        &self.nats
     }
 
     pub fn systems(&self) -> Option<&AutonomousSystems> {

@@ -1,6 +1,9 @@
 //! Finds the smallest block of addresses that holds an address.
 
+use std::cmp::Reverse;
 use std::net::IpAddr;
+
+use ipnet::IpNet;
 
 use super::PrefixError;
 use super::line::AddressRange;
@@ -29,6 +32,14 @@ impl AddressMap {
         let family =
             |v4: bool| Ranges::new(entries.clone().filter(|entry| entry.block.first.is_ipv4() == v4));
         Ok(AddressMap { v4: family(true)?, v6: family(false)? })
+    }
+
+    /// Maps each prefix to its value. Of equal prefixes, the last one holds.
+    pub fn of_prefixes<'a>(prefixes: impl Iterator<Item = (&'a IpNet, u32)>) -> AddressMap {
+        let block = |(&prefix, value): (&IpNet, u32)| AddressBlock { block: prefix.into(), value, line: 0 };
+        let mut blocks = Vec::from_iter(prefixes.map(block));
+        blocks.sort_by_key(|entry| (entry.block.first, Reverse(entry.block.last)));
+        AddressMap::new(blocks.iter()).expect("of two prefixes that overlap, one holds the other")
     }
 
     #[inline]

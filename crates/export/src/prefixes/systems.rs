@@ -8,7 +8,8 @@ use maxminddb::{MaxMindDbError, Reader};
 use serde::Deserialize;
 
 use super::PrefixError;
-use super::line::{AddressRange, is_padding, next_field, parse_prefix, plain_lines};
+use super::line::{AddressRange, is_padding, next_field, plain_lines};
+use super::parse_prefix;
 use super::ranges::{AddressBlock, AddressMap};
 
 /// Tables give this number to addresses that nobody announces.

@@ -1,4 +1,5 @@
 mod bare;
+mod nats;
 mod prefixes;
 mod records;
 mod systems;

@@ -44,6 +44,7 @@ pub fn combine(pieces: &[Record]) -> Record {
         c2s,
         s2c,
         resumed_from: first.resumed_from.filter(|&began| !each().any(|piece| is_origin(piece, began))),
+        nat: each().find_map(|piece| piece.nat),
     };
     // A late gap gives this reason to every later piece that its tap did not see. All pieces together show if it holds.
     let mut own_taps = whole.c2s.taps.iter().chain(&whole.s2c.taps);

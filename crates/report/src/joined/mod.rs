@@ -16,6 +16,7 @@ use std::time::Duration;
 use combine::combine;
 use crosstap_export::columns::Vocabulary;
 use crosstap_export::{FormatError, Labels, Problem};
+use crosstap_record::NatLeg;
 use crosstap_record::{Inferred, Record};
 use crosstap_sink::SinkError;
 use crosstap_timing::{CaptureTime, Micros};
@@ -245,7 +246,11 @@ impl PieceReader<'_> {
                 location: self.store.address().to_owned(),
                 cause: FormatError::damaged("it names too many taps"),
             })?;
-            for record in found.records {
+            for mut record in found.records {
+                record.nat = record.nat.and_then(|own| {
+                    let nat = Vocabulary::Nat.number(found.labels.nat_name(own.nat), &mut held.labels)?;
+                    Some(NatLeg { nat, ..own })
+                });
                 let piece = Piece::new(record, found.is_version_1, self.version_1_reach);
                 if held.share.contains(&piece.digest) {
                     match choose(&piece, held, &found.labels) {

@@ -92,6 +92,7 @@ impl FullState {
             rtt_mixes_clocks: sides.mixes_clocks,
             rtt_taps: sides.taps,
             resumed_from: None,
+            nat: None,
             c2s: direction(self, side, established, c2s_taps),
             s2c: direction(self, side.other(), established, s2c_taps),
         }

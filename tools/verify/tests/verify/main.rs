@@ -34,6 +34,7 @@ fn perfect_records(traffic: &Traffic) -> Vec<Record> {
         path: Path::Symmetric,
         partial_reasons: PartialReasons::default(),
         resumed_from: None,
+        nat: None,
         missing_taps: Default::default(),
         handshake_rtt_us: None,
         rtt_min_us: Some(truth.rtt_us),

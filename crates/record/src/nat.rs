@@ -1,0 +1,49 @@
+//! A NAT, as the operator declares it.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+
+use ipnet::{IpNet, Ipv6Net};
+
+/// The lengths that a NAT64's prefix can have (RFC 6052, section 2.2), the commonest first.
+pub const NAT64_LENGTHS: [u8; 6] = [96, 64, 56, 48, 40, 32];
+
+/// `docs/nat.md` defines the fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Nat {
+    pub name: String,
+    pub inside: Vec<IpNet>,
+    pub pool: Vec<IpNet>,
+    pub bypass: Vec<IpNet>,
+    pub nat64: Option<Ipv6Net>,
+    pub inside_taps: Vec<String>,
+    pub outside_taps: Vec<String>,
+}
+
+/// The IPv4 address that follows a prefix of one of the [`NAT64_LENGTHS`].
+pub fn embedded_ipv4(address: Ipv6Addr, prefix_length: u8) -> Ipv4Addr {
+    /// No address begins in this octet or covers it.
+    const RESERVED: usize = 8;
+    let (octets, start) = (address.octets(), usize::from(prefix_length / 8));
+    let octet = |at: usize| octets[at + usize::from(start <= RESERVED && at >= RESERVED)];
+    std::array::from_fn(|at| octet(start + at)).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_is_found_behind_a_nat64_prefix_of_every_length() {
+        let addresses = [
+            "64:ff9b::c633:6407",
+            "2001:db8:1:2:c6:3364:700::",
+            "2001:db8:1:2c6:33:6407::",
+            "2001:db8:1:c633:64:700::",
+            "2001:db8:1c6:3364:7::",
+            "2001:db8:c633:6407::",
+        ];
+        for (address, length) in addresses.into_iter().zip(NAT64_LENGTHS) {
+            assert_eq!(embedded_ipv4(address.parse().unwrap(), length), Ipv4Addr::new(198, 51, 100, 7));
+        }
+    }
+}
