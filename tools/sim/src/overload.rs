@@ -551,3 +551,14 @@ fn a_cut_link_between_two_sites_costs_no_packet_if_the_third_would_be_over_half_
         assert_eq!((run.world.raft.cluster.totals.late_records, run.world.figures.partial_records), (0, 0));
     }
 }
+
+#[test]
+fn no_record_is_partial_because_all_taps_are_too_narrow_for_a_while() {
+    let setup = setup(STEADY_S + 100, 130, |scenario| scenario.tuning.max_lag = 60 * SECOND);
+    let run = &mut Run::start(&setup);
+    run.narrow_all_taps();
+    run.until(STEADY_S + 55);
+    assert!(run.backlog_s() > 12);
+    run.finish();
+    assert_eq!(run.world.figures.partial_records, 0);
+}

@@ -24,6 +24,8 @@ pub(crate) struct Leaves {
     behind: Vec<(TapId, CaptureTime)>,
     /// The present at that review.
     present: CaptureTime,
+    /// By tap: how much of its lag came about while most taps' links held them back.
+    shared_lags: BTreeMap<TapId, Micros>,
     /// What the workers were last told.
     given: Arc<[Leave]>,
 }
@@ -62,9 +64,26 @@ impl Leaves {
         self.behind.binary_search_by_key(&tap, |&(tap, _)| tap).is_ok()
     }
 
+    /// If most taps cannot get their slices through, it is the network that is short. To go on without them would mark every
+    /// record, and leave as much to carry. So that lag is not a tap's own, also while it makes it up.
+    fn note_shared_lags(&mut self, moment: Moment, taps: &[Awaited]) {
+        let Moment { lags, now, .. } = moment;
+        let unsent = |id: TapId| lags.of(id.into()).unsent();
+        let is_held = |id: TapId| unsent(id) > Micros::ZERO && lags.silence(id.into(), now) <= PATIENCE;
+        let held = Vec::from_iter(taps.iter().map(|tap| tap.id).filter(|&id| is_held(id)));
+        if 2 * held.len() > taps.len() {
+            self.shared_lags.extend(held.into_iter().map(|id| (id, Micros::MAX)));
+        }
+        self.shared_lags.retain(|&id, shared| {
+            *shared = unsent(id).min(*shared);
+            *shared > Micros::ZERO
+        });
+    }
+
     fn find_behind(&mut self, moment: Moment) {
         let Moment { lags, now, .. } = moment;
         let taps = moment.awaited();
+        self.note_shared_lags(moment, &taps);
         if 2 * taps.iter().filter(|tap| lags.silence(tap.id.into(), now) <= SILENT).count() <= taps.len() {
             self.heard_few_at = now;
         }
@@ -75,8 +94,9 @@ impl Leaves {
         let (position, first) = (moment.cluster.lowest_position(), moment.first_packet(present));
         // Most taps stand at the same few times.
         let mut verdicts = BTreeMap::new();
-        let mut is_overdue =
-            |reach| *verdicts.entry(reach).or_insert_with(|| moment.is_overdue(reach, first));
+        let mut is_overdue = |reach, patience| {
+            *verdicts.entry((reach, patience)).or_insert_with(|| moment.is_overdue(reach, first, patience))
+        };
         let has_lost_time = |&&Awaited { id, tap, reach, has_ended }: &&Awaited| {
             if !(can_judge || self.is_behind(id)) {
                 return false;
@@ -85,10 +105,11 @@ impl Leaves {
             if has_ended {
                 return silence > PATIENCE;
             }
-            lags.stood_still(id.into(), now) > moment.cluster.layout.step + PATIENCE
-                || is_overdue(reach)
+            let patience = PATIENCE + self.shared_lags.get(&id).copied().unwrap_or(Micros::ZERO);
+            lags.stood_still(id.into(), now) > moment.cluster.layout.step + patience
+                || is_overdue(reach, patience)
                 // A shard that has moved here lacks all that the tap sent after the shard's last commit.
-                || (silence > LONG_WAIT && is_overdue(position.max(tap.given_up).max(tap.from).min(reach)))
+                || (silence > LONG_WAIT && is_overdue(position.max(tap.given_up).max(tap.from).min(reach), patience))
         };
         let behind =
             taps.iter().filter(has_lost_time).map(|tap| (tap.id, lags.stand(tap.id, tap.reach, now)));
@@ -153,8 +174,8 @@ impl<'a> Moment<'a> {
         first_not(CaptureTime::ZERO..present, |seen| self.lags.precedes_all_feeds(seen))
     }
 
-    /// Whether a shard that stands at `position` should have had its next batch longer than [`PATIENCE`] ago.
-    fn is_overdue(&self, position: CaptureTime, first: CaptureTime) -> bool {
+    /// Whether a shard that stands at `position` should have had its next batch longer than `patience` ago.
+    fn is_overdue(&self, position: CaptureTime, first: CaptureTime, patience: Micros) -> bool {
         // Since the taps passed the oldest open record, or the oldest packet that is not booked.
         let oldest = [
             self.cluster.settings.schedule.silent_before(position),
@@ -162,7 +183,7 @@ impl<'a> Moment<'a> {
         ];
         // That batch should have come as long after the batch of that packet as their starts are apart.
         let expected = |seen| position.saturating_since(self.cluster.layout.floor(seen));
-        oldest.into_iter().map(|seen| seen.max(first)).any(|seen| self.used(seen) > expected(seen) + PATIENCE)
+        oldest.into_iter().map(|seen| seen.max(first)).any(|seen| self.used(seen) > expected(seen) + patience)
     }
 
     /// The position at which the records and the bookings leave that can wait no longer.
