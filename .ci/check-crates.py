@@ -21,6 +21,7 @@ LOGIC = [
     "protocol",
     "cluster",
     "timing",
+    "verdict",
 ]
 # `report` needs it only in a test.
 NEED_UNSAFE = ["capture", "mirror", "packet", "report", "testkit"]

@@ -88,6 +88,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Needless marks under spraying](needless-marks-under-spraying.md) | The rules that failed the accuracy gate on new captures, and what replaced them. |
 | [Trains](spans.md) | Ordinary packets are analysed many at a time. |
 | [Sides at the nearest tap](sides-at-the-nearest-tap.md) | Take the sampled segment's own passage between the taps off its side, not a probe's. |
+| [Verdicts](verdicts.md) | Read a connection's packets again, whole, and claim only what they show. |
 
 ### One shard
 
