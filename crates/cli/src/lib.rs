@@ -72,7 +72,7 @@ enum CliCommand {
     Connections(connections::Args),
     /// Summarise what was exported
     Report(report::Args),
-    /// Follow a sink into ClickHouse, Kafka or standard output
+    /// Follow a sink into ClickHouse, Kafka, an IPFIX collector or standard output
     Ship(ship::Args),
     /// Serve the web console
     Console(console::Args),

@@ -5,12 +5,14 @@ use std::str::FromStr;
 use anyhow::{Context, bail, ensure};
 
 use crate::TableAddress;
+use crate::ipfix::Collector;
 use crate::kafka::Topic;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Destination {
     ClickHouse(TableAddress),
     Kafka(Topic),
+    Ipfix(Collector),
     StandardOutput,
 }
 
@@ -22,6 +24,7 @@ impl Destination {
                 format!("clickhouse-{}-{}.{}", table.server, table.database, table.name)
             }
             Destination::Kafka(topic) => format!("kafka-{}-{}", topic.brokers[0], topic.name),
+            Destination::Ipfix(collector) => format!("ipfix-{}", collector.address),
             Destination::StandardOutput => "stdout".into(),
         };
         name.replace([':', '[', ']'], "-")
@@ -38,14 +41,20 @@ impl FromStr for Destination {
             Some((scheme @ ("kafka" | "kafkas"), rest)) => {
                 parse_topic(rest, scheme == "kafkas").map(Destination::Kafka)
             }
+            Some((scheme @ ("ipfix" | "ipfix+tcp"), rest)) => {
+                let address = with_port(rest.trim_end_matches('/'), 4739)
+                    .with_context(|| format!("write {COLLECTOR_FORM}"))?;
+                Ok(Destination::Ipfix(Collector { is_tcp: scheme == "ipfix+tcp", address }))
+            }
             _ if TableAddress::is_meant_by(text) => text.parse().map(Destination::ClickHouse),
-            _ => bail!("a target is {TABLE_FORM}, {TOPIC_FORM}, or - for standard output"),
+            _ => bail!("a target is {TABLE_FORM}, {TOPIC_FORM}, {COLLECTOR_FORM}, or - for standard output"),
         }
     }
 }
 
 const TABLE_FORM: &str = "clickhouse[s]://[USER@]HOST[:PORT][/DATABASE[/TABLE]]";
 const TOPIC_FORM: &str = "kafka[s]://HOST[:PORT][,HOST[:PORT]...]/TOPIC";
+const COLLECTOR_FORM: &str = "ipfix[+tcp]://HOST[:PORT]";
 
 impl TableAddress {
     /// Whether the text names a table, well or badly, and not a sink.
@@ -123,6 +132,7 @@ mod tests {
             ("clickhouse://[::1]/flows/tcp", "clickhouse----1--8123-flows.tcp"),
             ("clickhouse://db:1/flows.tcp", "clickhouse-db-1-flows.tcp"),
             ("kafka://a,[::1]:9093/tcp.records", "kafka-a-9092-tcp.records"),
+            ("ipfix+tcp://flows.example/", "ipfix-flows.example-4739"),
         ] {
             assert_eq!(text.parse::<Destination>().unwrap().shipper_name(), name);
         }
@@ -142,6 +152,7 @@ mod tests {
             "clickhouse:///secret",
             "kafka://me:secret@a/topic",
             "kafka://secret",
+            "ipfix://me:secret@a",
             "kafka://a,/secret",
         ] {
             let error = format!("{:#}", text.parse::<Destination>().unwrap_err());

@@ -5,9 +5,11 @@
 
 mod clickhouse;
 mod destination;
+mod ipfix;
 mod kafka;
 mod lines;
 mod pseudonyms;
+mod selection;
 mod shipper;
 mod target;
 mod unshipped;
@@ -15,6 +17,7 @@ mod unshipped;
 pub use self::clickhouse::{TableAddress, TableSearch};
 pub use destination::Destination;
 pub use pseudonyms::Pseudonyms;
+pub use selection::Selection;
 pub use shipper::{Cure, Displaced, Options, Share, Shipper, ShipperMetrics};
 
 /// Maps an IPv4 address into `::ffff:0:0/96`.

@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::Context;
 use bytes::Bytes;
-use crosstap_export::{Labels, late_gaps};
-use crosstap_record::{LateGap, Record};
+use crosstap_export::Labels;
+use crosstap_record::Record;
 use crosstap_report::text::write_json;
 use crosstap_sink::{Block, off_thread};
 
@@ -50,15 +50,6 @@ impl Target for StandardOutput {
             .map(|()| None)
             .context("cannot deliver to standard output")
             .map_err(DeliveryFailure::Lasting)
-    }
-
-    /// Every line must stay a record, so it goes to the log.
-    async fn send_late_gap(&self, gap: &LateGap<String>) -> Result<(), DeliveryFailure> {
-        tracing::warn!(
-            "records that were written before this gap was found lack its marks: {}",
-            late_gaps::line(gap)
-        );
-        Ok(())
     }
 
     async fn make_durable(&self) -> anyhow::Result<()> {

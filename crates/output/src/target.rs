@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crosstap_export::Labels;
+use crosstap_export::{Labels, late_gaps};
 use crosstap_record::{LateGap, Record};
 use crosstap_sink::Block;
 
@@ -19,7 +19,12 @@ pub trait Target {
     ) -> Result<Option<Block>, DeliveryFailure>;
 
     /// Tells of a gap that may mark records which were sent without it. A table gets them with its statements instead.
-    async fn send_late_gap(&self, _: &LateGap<String>) -> Result<(), DeliveryFailure> {
+    /// A target that takes only records leaves it to the log.
+    async fn send_late_gap(&self, gap: &LateGap<String>) -> Result<(), DeliveryFailure> {
+        tracing::warn!(
+            "records that were written before this gap was found lack its marks: {}",
+            late_gaps::line(gap)
+        );
         Ok(())
     }
 

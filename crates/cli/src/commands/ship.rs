@@ -1,4 +1,4 @@
-//! `crosstap ship`: follows a sink into ClickHouse, Kafka or standard output.
+//! `crosstap ship`: follows a sink into ClickHouse, Kafka, an IPFIX collector or standard output.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use crosstap_export::layout::{NODES, RECORDS, SUMMARIES};
-use crosstap_output::{Cure, Destination, Options, Share, Shipper};
+use crosstap_output::{Cure, Destination, Options, Selection, Share, Shipper};
+use crosstap_report::RecordFilter;
 use crosstap_sink::{Sink, off_thread};
 use crosstap_timing::CaptureTime;
 use tokio::net::TcpListener;
@@ -28,8 +29,8 @@ pub struct Args {
     /// The directory or s3://bucket/prefix that records are exported to. The shipper keeps its cursor there
     sink: String,
     // This is text, since clap would repeat a value that it refuses, with any password in it.
-    /// clickhouse[s]://[USER@]HOST[:PORT][/DATABASE[/TABLE]], kafka[s]://HOST[:PORT][,...]/TOPIC, or - for JSON lines.
-    /// Passwords come from CLICKHOUSE_PASSWORD and KAFKA_SASL_PASSWORD
+    /// clickhouse[s]://[USER@]HOST[:PORT][/DATABASE[/TABLE]], kafka[s]://HOST[:PORT][,...]/TOPIC, ipfix[+tcp]://HOST[:PORT], or - for
+    /// JSON lines. Passwords come from CLICKHOUSE_PASSWORD and KAFKA_SASL_PASSWORD
     #[arg(long, value_name = "TARGET")]
     to: String,
     // For scripts, and for a sink that `analyze` wrote. Off, since a cluster keeps writing. See journal/shipping.md.
@@ -61,6 +62,16 @@ pub struct Args {
     #[arg(value_parser = crosstap_report::parse_time)]
     accept_missing: Option<Option<CaptureTime>>,
     #[command(flatten)]
+    filter: Filter,
+    // Cuts a collector's load N times. Off, since most connections then have no record there. Give it if the collector
+    // cannot take them all. See journal/ipfix.md.
+    /// Deliver one connection in N, with all its pieces. An IPFIX collector is told N, so that it can scale its totals
+    #[arg(long, value_name = "N", default_value = "1")]
+    sample: NonZero<u32>,
+    /// Send an IPFIX collector at most so many records a second [default: 100000 over UDP, and no limit over TCP]
+    #[arg(long, value_name = "N")]
+    rate: Option<NonZero<u32>>,
+    #[command(flatten)]
     pseudonyms: PseudonymArgs,
     /// How many files to deliver at once
     #[arg(long, value_name = "N", default_value = "4")]
@@ -70,6 +81,42 @@ pub struct Args {
     /// Serve /metrics at this address
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+}
+
+// These spare a target what it has no use for. Off, since it then lacks records. See journal/ipfix.md.
+/// A record must pass all that are given.
+#[derive(clap::Args, Default, PartialEq)]
+struct Filter {
+    /// Deliver only records with an endpoint in this prefix; give two for the connections between them
+    #[arg(long = "address", value_name = "PREFIX", value_parser = crosstap_export::parse_prefix)]
+    addresses: Vec<ipnet::IpNet>,
+    /// Deliver only records with this port at either end
+    #[arg(long)]
+    port: Option<u16>,
+    /// Deliver only records that this tap saw
+    #[arg(long, value_name = "NAME")]
+    tap: Option<String>,
+    /// Deliver only connections whose handshake neither failed nor was refused
+    #[arg(long)]
+    established: bool,
+    /// Deliver only connections with a retransmission
+    #[arg(long)]
+    retransmitted: bool,
+}
+
+impl Filter {
+    fn of_records(self) -> Option<RecordFilter> {
+        let is_given = self != Filter::default();
+        let Filter { addresses, port, tap, established, retransmitted } = self;
+        is_given.then(|| RecordFilter {
+            addresses,
+            port,
+            tap,
+            established,
+            retransmitted,
+            ..RecordFilter::default()
+        })
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -86,7 +133,14 @@ async fn ship(args: Args) -> anyhow::Result<()> {
     let acceptance = args.accept_missing.map(|end| Cure::Accept(end.unwrap_or(CaptureTime::MAX)));
     let cure = acceptance.or(args.refill.then_some(Cure::Refill));
     let follows = !args.once && cure.is_none();
-    if !matches!(destination, Destination::ClickHouse(_)) {
+    let (filter, sample) = (args.filter.of_records(), args.sample);
+    ensure!(args.rate.is_none() || matches!(destination, Destination::Ipfix(_)), "--rate is only for IPFIX");
+    if matches!(destination, Destination::ClickHouse(_)) {
+        ensure!(
+            filter.is_none() && sample.get() == 1,
+            "searches take a table for whole, so it gets every record. Leave the filters and --sample out"
+        );
+    } else {
         ensure!(keep.is_none(), "--keep is only for ClickHouse");
         ensure!(cure.is_none(), "--refill and --accept-missing are only for ClickHouse");
     }
@@ -94,6 +148,12 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         keep.is_none_or(|keep| !keep.is_zero() && keep <= LONGEST_KEEP),
         "--keep must be from 1s to 3660d"
     );
+    let (pseudonyms, sink) = (args.pseudonyms.load()?, open_sink(&args.sink).await?);
+    if let Some(filter) = &filter {
+        // With a mistyped name, every file would get its receipt and nothing would be sent.
+        filter.check()?;
+        filter.check_names(&sink).await?;
+    }
     let options = Options {
         name: args.name.unwrap_or_else(|| destination.shipper_name()),
         target_name: destination.shipper_name(),
@@ -102,11 +162,12 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         from: args.from,
         follows,
         files_at_once: args.workers.get().into(),
-        pseudonyms: args.pseudonyms.load()?.map(Arc::new),
+        selection: Arc::new(Selection { filter, sample, pseudonyms }),
+        rate: args.rate,
         keep,
         cure,
     };
-    let shipper = Shipper::new(open_sink(&args.sink).await?, options)?;
+    let shipper = Shipper::new(sink, options)?;
     if let Some(address) = args.metrics {
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;

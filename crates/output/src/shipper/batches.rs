@@ -7,14 +7,14 @@ use crosstap_export::late_gaps::LateGaps;
 use crosstap_export::layout::{DAY_MINUTES, minute_of};
 use crosstap_export::{FormatError, Labels, RecordFile};
 
-use crate::Pseudonyms;
+use crate::Selection;
 use crate::target::Packer;
 
 /// Calls `emit` with each batch and its number of records, until that breaks.
 pub fn pack<P: Packer>(
     path: &str,
     file: &RecordFile,
-    (pseudonyms, late): (Option<&Pseudonyms>, &LateGaps),
+    (selection, late): (&Selection, &LateGaps),
     mut emit: impl FnMut(P::Batch, usize) -> ControlFlow<()>,
 ) -> Result<(), FormatError> {
     let (mut labels, mut batches, mut flow) = (Labels::default(), 0, ControlFlow::Continue(()));
@@ -28,9 +28,7 @@ pub fn pack<P: Packer>(
     for row_group in 0..file.row_groups() {
         file.decode(row_group, &mut labels, |mut record, labels| {
             record.mark_late(&late);
-            if let Some(pseudonyms) = pseudonyms {
-                pseudonyms.hide(&mut record);
-            }
+            let Some(record) = selection.apply(record, labels) else { return };
             let day = minute_of(record.last_seen) / DAY_MINUTES;
             let (packer, records) = by_day.entry(day).or_default();
             packer.push(&record, labels);

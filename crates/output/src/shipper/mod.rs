@@ -23,6 +23,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -44,10 +45,11 @@ pub use stock::Cure;
 use stock::Stock;
 
 use crate::clickhouse::Inserter;
+use crate::ipfix::Ipfix;
 use crate::kafka::Kafka;
 use crate::lines::StandardOutput;
 use crate::target::{Needs, Target};
-use crate::{Destination, Pseudonyms};
+use crate::{Destination, Selection};
 
 /// A shipper that stops or fails has so long to compare its last blocks.
 const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
@@ -63,7 +65,9 @@ pub struct Options {
     /// Whether to wait for more files, once those that are there have been delivered.
     pub follows: bool,
     pub files_at_once: usize,
-    pub pseudonyms: Option<Arc<Pseudonyms>>,
+    pub selection: Arc<Selection>,
+    /// The most records a second for an IPFIX collector.
+    pub rate: Option<NonZero<u32>>,
     /// The retention to give a table in ClickHouse.
     pub keep: Option<Duration>,
     /// It is applied before a single pass, to what a table lacks then.
@@ -86,7 +90,7 @@ impl Shipper {
             is_name(&options.name) && options.name.starts_with(|first: char| first.is_ascii_alphanumeric()),
             "a shipper's name begins with a letter or digit, and may also have -, _ and ."
         );
-        options.pseudonyms.iter().try_for_each(|pseudonyms| pseudonyms.check_hiding())?;
+        options.selection.pseudonyms.iter().try_for_each(|pseudonyms| pseudonyms.check_hiding())?;
         let cursor = ShipperCursor::new(&sink, &options.name);
         Ok(Shipper {
             cursor,
@@ -143,6 +147,14 @@ impl Shipper {
             Destination::Kafka(topic) => {
                 let target = self.insist(async || Kafka::connect(topic, &needs).await).await?;
                 register_for(&target.id, target.was_empty).await?;
+                self.ship(&target, None, &registration).await
+            }
+            Destination::Ipfix(collector) => {
+                let Options { selection, rate, .. } = &self.options;
+                let target =
+                    self.insist(async || Ipfix::connect(collector, selection.sample, *rate).await).await?;
+                // Nothing tells one collector from another, so a cursor goes on with a new address.
+                register_for("ipfix", false).await?;
                 self.ship(&target, None, &registration).await
             }
             Destination::StandardOutput => {

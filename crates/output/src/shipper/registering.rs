@@ -23,7 +23,7 @@ impl Shipper {
         standing: &Standing,
         destination: &Destination,
     ) -> anyhow::Result<Registration> {
-        let addresses = pseudonyms::word_for(self.options.pseudonyms.as_deref());
+        let addresses = pseudonyms::word_for(self.options.selection.pseudonyms.as_ref());
         let from = self.options.from.map(minute_of);
         let everything = Registration { from_minute: 0, addresses };
         let from_minute = match (standing, destination) {

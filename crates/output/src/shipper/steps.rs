@@ -91,13 +91,13 @@ impl<T: Target> Steps<'_, T> {
             None => Default::default(),
         };
         let (sender, mut packed) = tokio::sync::mpsc::channel(1);
-        let (own_path, pseudonyms) = (path.clone(), shipper.options.pseudonyms.clone());
+        let (own_path, selection) = (path.clone(), shipper.options.selection.clone());
         let packing = off_thread(move || {
             let emit = |batch, records| match sender.blocking_send((batch, records)) {
                 Ok(()) => ControlFlow::Continue(()),
                 Err(_) => ControlFlow::Break(()),
             };
-            anyhow::Ok(batches::pack::<T::Packer>(&own_path, &file, (pseudonyms.as_deref(), &late), emit))
+            anyhow::Ok(batches::pack::<T::Packer>(&own_path, &file, (&selection, &late), emit))
         });
         let mut blocks = Vec::new();
         let sending = async {

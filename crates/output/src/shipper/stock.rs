@@ -301,7 +301,8 @@ impl<'a> Stock<'a> {
                 blocks.push(block);
                 ControlFlow::Continue(())
             };
-            batches::pack::<BlockNamer>(&own_path, &file, (None, &Default::default()), add).map(|()| blocks)
+            batches::pack::<BlockNamer>(&own_path, &file, (&crate::Selection::ALL, &Default::default()), add)
+                .map(|()| blocks)
         });
         named.await.map_err(|cause| self.cursor.sink().unreadable(path, cause))
     }

@@ -83,7 +83,8 @@ impl Rig {
             from: Some(minute_start(START)),
             follows,
             files_at_once: 1,
-            pseudonyms: None,
+            selection: crate::Selection::ALL.into(),
+            rate: None,
             keep: None,
             cure: None,
         };

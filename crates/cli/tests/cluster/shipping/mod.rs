@@ -2,6 +2,7 @@
 
 mod clickhouse;
 mod crashes;
+mod ipfix;
 mod kafka;
 mod late_gaps;
 mod lines;
