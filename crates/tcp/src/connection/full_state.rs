@@ -107,10 +107,12 @@ impl FullState {
         }
         // No answer to this segment is stamped further ahead of it.
         // A SYN's side may have been timed to the answer to this very retry.
-        let longest_lead = self
-            .ack_lead(segment.sender)
-            .filter(|_| !segment.flags.any(Flags::SYN))
-            .map_or(rules.short_lag(), |lead| lead.saturating_add(LONG_HOLD));
+        let longest_lead = || {
+            let lead = self.ack_lead(segment.sender).filter(|_| !segment.flags.any(Flags::SYN));
+            lead.map_or(rules.short_lag(), |lead| lead.saturating_add(LONG_HOLD))
+        };
+        let has_no_early_answer =
+            peer_silence > LONG_HOLD.min(rules.short_lag()) && peer_silence > longest_lead();
         let mut pair = self.pair_mut(segment.sender);
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
             pair.sender.last = segment.short_time().long_before();
@@ -131,7 +133,7 @@ impl FullState {
             has_long_frames: payloads.has_longer_frames(),
             ..pair.context(tap, segment, first, rules)
         };
-        context.ack_is_timely |= peer_silence > longest_lead;
+        context.ack_is_timely |= has_no_early_answer;
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
@@ -260,7 +262,7 @@ impl PairMut<'_> {
     fn context(&self, tap: TapId, segment: &Segment, first: ShortTime, rules: &Rules) -> SegmentContext {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
-        let silence = segment.short_time() - sender.last;
+        let (silence, ack_here) = (segment.short_time() - sender.last, peer.ack_at(tap));
         // On any clock, the answer to a SYN is nearer to it than to the SYN before or after.
         let is_timely = |side_rtt: SignedShortMicros| match segment.flags.any(Flags::SYN) {
             true => side_rtt.signed() * 2 <= silence.signed(),
@@ -272,9 +274,9 @@ impl PairMut<'_> {
             rtt: self.rtt.estimate(),
             mss: SegmentSize::Whole,
             ack: peer.highest_ack(),
-            is_acked_here: peer.ack_at(tap).is_some_and(|ack| !segment.end().is_after(ack)),
-            is_unacked_here: peer.ack_at(tap).is_some_and(|ack| segment.end().is_after(ack)),
-            is_awaited_here: peer.ack_at(tap) == Some(segment.seq()),
+            is_acked_here: ack_here.is_some_and(|ack| !segment.end().is_after(ack)),
+            is_unacked_here: ack_here.is_some_and(|ack| segment.end().is_after(ack)),
+            is_awaited_here: ack_here == Some(segment.seq()),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap
                 || peer.sightings == 0

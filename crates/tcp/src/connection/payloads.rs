@@ -39,7 +39,12 @@ impl Payloads {
             self.packed |=
                 HAS_LONGER_FRAMES | (HAS_JUMBO_FRAMES * u16::from(Payloads::fills_jumbo_frame(len)));
         }
-        self.unshared = self.unshared.saturating_add(unshared.into());
+        self.count_unshared(unshared.into());
+    }
+
+    #[inline(always)]
+    pub fn count_unshared(&mut self, segments: u32) {
+        self.unshared = self.unshared.saturating_add(segments.try_into().unwrap_or(u16::MAX));
     }
 
     /// Whether it is a full segment at an MTU of 9,000 or 9,001, over IPv4 or IPv6, with or without timestamps.

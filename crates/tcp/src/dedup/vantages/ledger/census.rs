@@ -21,12 +21,14 @@ use crate::seq::{SegmentExt, SeqNumber};
 const MOST_SHARES: usize = 6;
 
 /// By vantage. A FIN moves a stream on, so it counts as a byte until the census is [read](Vantages::read_census).
-pub type Census = SmallVec<[Volume; 3]>;
+pub type Census = SmallVec<[Volume; INLINE]>;
+const INLINE: usize = 3;
 
 /// What a sighting adds to a vantage's census.
 pub struct CensusEntry(usize, Volume);
 
 impl HalfConnection {
+    #[inline]
     pub fn census(&self) -> Census {
         match &self.vantages {
             Some(vantages) => vantages.census(self),
@@ -35,9 +37,12 @@ impl HalfConnection {
     }
 
     /// Call it once the general path has taken a sighting, with the census from before. A copy at its own vantage has no `entry`.
-    pub fn amend_census(&mut self, mut census: Census, entry: Option<CensusEntry>) {
+    #[inline]
+    pub fn amend_census(&mut self, census: &mut Census, entry: Option<CensusEntry>) {
         let Some(mut vantages) = self.vantages.take() else { return };
-        census.resize(vantages.list.len(), Volume::NONE);
+        if census.len() != vantages.list.len() {
+            census.resize(vantages.list.len(), Volume::NONE);
+        }
         if let Some(CensusEntry(at, volume)) = entry {
             census[at] = census[at] + volume;
         }
@@ -50,8 +55,17 @@ impl HalfConnection {
     }
 }
 
+impl Vantage {
+    /// One that `is_alone` keeps no stream.
+    #[inline(always)]
+    fn position(&self, is_alone: bool, sender: &HalfConnection) -> SeqNumber {
+        if is_alone || !self.has_position { sender.stream.next } else { self.stream.next }
+    }
+}
+
 impl Vantages {
     /// Call it before vantage `at` takes the segment.
+    #[inline]
     pub(in crate::dedup::vantages) fn census_entry(
         &self,
         at: usize,
@@ -59,53 +73,63 @@ impl Vantages {
         sender: &HalfConnection,
     ) -> CensusEntry {
         let (own, end) = (&self.list[at], segment.end());
-        let position = own.active.then(|| self.position(own, sender));
-        let skips_fin =
-            (sender.has(SeenFlags::FIN) && end == sender.stream.next) && position != Some(segment.seq());
-        let is_first_fin = (segment.flags.any(Flags::FIN) || skips_fin) && position != Some(end);
+        let is_at = |seq| own.active && self.position(own, sender) == seq;
+        let skips_fin = (sender.has(SeenFlags::FIN) && end == sender.stream.next) && !is_at(segment.seq());
+        let is_first_fin = (segment.flags.any(Flags::FIN) || skips_fin) && !is_at(end);
         CensusEntry(at, Volume::of(1, u64::from(segment.len) + u64::from(is_first_fin)))
     }
 
-    /// A vantage that is alone keeps no stream.
     fn position(&self, own: &Vantage, sender: &HalfConnection) -> SeqNumber {
-        if self.active().count() == 1 || !own.has_position { sender.stream.next } else { own.stream.next }
+        own.position(self.active().count() == 1, sender)
     }
 
+    #[inline]
     fn census(&self, sender: &HalfConnection) -> Census {
-        let mut census = self.plain_census(sender);
-        let differences = self.recount.iter().flat_map(|recount| &recount.census);
-        census.iter_mut().zip(differences).for_each(|(own, &difference)| *own = *own + difference);
+        let mut census = match self.list.len() {
+            len @ ..=INLINE => Census::from_buf_and_len([Volume::NONE; INLINE], len),
+            len => smallvec![Volume::NONE; len],
+        };
+        let differences = self.recount.as_ref().map_or(&[][..], |recount| &recount.census);
+        for (at, (own, plain)) in census.iter_mut().zip(self.plain_census(sender)).enumerate() {
+            *own = differences.get(at).map_or(plain, |&difference| plain + difference);
+        }
         census
     }
 
     /// For a later piece, in which none has shown anything.
     pub(in crate::dedup::vantages) fn begin_census(&mut self, sender: &HalfConnection) {
         let census = self.list.iter().map(|own| Volume::of(0, self.has_shown_fin(own, sender).into()));
-        self.set_census(census.collect(), sender);
+        self.set_census(&mut Census::from_iter(census), sender);
     }
 
-    fn set_census(&mut self, census: Census, sender: &HalfConnection) {
-        let plain = self.plain_census(sender);
-        if plain != census && !self.has_duplicates() {
+    /// It leaves the differences in `census`.
+    #[inline]
+    fn set_census(&mut self, census: &mut [Volume], sender: &HalfConnection) {
+        let mut is_plain = true;
+        for (own, plain) in census.iter_mut().zip(self.plain_census(sender)) {
+            *own = *own - plain;
+            is_plain &= *own == Volume::NONE;
+        }
+        if !is_plain && !self.has_duplicates() {
             let differences = &mut self.recount.get_or_insert_default().census;
             differences.clear();
             differences.reserve_exact(census.len());
-            differences.extend(census.into_iter().zip(plain).map(|(own, plain)| own - plain));
+            differences.extend_from_slice(census);
         } else if let Some(recount) = &mut self.recount {
             recount.census = Vec::new();
             self.recount.take_if(|recount| recount.is_empty());
         }
     }
 
-    #[inline]
-    fn plain_census(&self, sender: &HalfConnection) -> Census {
+    #[inline(always)]
+    fn plain_census(&self, sender: &HalfConnection) -> impl Iterator<Item = Volume> {
         let counted = sender.sighted() - Volume::of(self.copies, self.copied_bytes);
-        let of = |own: &Vantage| {
-            let behind = sender.stream.next.offset_from(self.position(own, sender));
+        let is_alone = self.active().count() == 1;
+        self.list.iter().map(move |own| {
+            let behind = sender.stream.next.offset_from(own.position(is_alone, sender));
             let awaited = Volume { packets: own.pending_copies.into(), bytes: behind.into(), repeats: 0 };
             if own.active { counted - awaited } else { Volume::NONE }
-        };
-        self.list.iter().map(of).collect()
+        })
     }
 
     /// `None` in a plain series, and if it does not add up. It does not if a vantage has shown a packet twice.

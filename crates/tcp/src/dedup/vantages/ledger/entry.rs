@@ -107,6 +107,30 @@ pub(super) struct Entry {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Entries(pub(super) std::collections::VecDeque<Entry>);
 
+impl Entries {
+    /// With their places, at least those that have the numbers of `headers` or share bytes with them.
+    #[inline(always)]
+    pub(super) fn like(&self, headers: &Headers) -> impl Iterator<Item = (usize, &Entry)> {
+        let ((front, back), start, mut next) = (self.0.as_slices(), headers.start(), 0);
+        let search = move |entries: &[Entry]| match headers.len {
+            0 => entries.iter().position(|own| own.headers.ack == headers.ack),
+            _ => entries.iter().position(|own| own.headers.end.is_after(start)),
+        };
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let in_back = next.max(front.len());
+                let at = match search(front.get(next..).unwrap_or_default()) {
+                    Some(at) => next + at,
+                    None => in_back + search(&back[in_back - front.len()..])?,
+                };
+                next = at + 1;
+                Some((at, &self.0[at]))
+            },
+        )
+    }
+}
+
 impl Stored for Entries {
     fn put(&self, out: &mut Vec<u8>) {
         (self.0.len() as u32).put(out);

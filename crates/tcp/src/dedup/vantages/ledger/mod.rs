@@ -267,7 +267,7 @@ impl Ledger {
     fn find(&self, at: usize, headers: &Headers) -> Likeness {
         let layer = if headers.is_bare() { self.layers_of(1 << at) } else { 0 };
         let (mut is_shown_here, mut has_same_numbers, mut is_recut) = (false, false, false);
-        for (index, entry) in self.entries.0.iter().enumerate() {
+        for (index, entry) in self.entries.like(headers) {
             if entry.shown_by >> at & 1 != 0 {
                 is_shown_here |= entry.headers == *headers;
             } else if entry.headers.has_numbers_of(headers) {
