@@ -13,16 +13,30 @@ use crate::sequence::rests::{ethernet_room, fills_ipv6_frame, options_bytes};
 use crate::sequence::segment_size::LEAST_USUAL_BYTES;
 use crate::sequence::{Mss, TICK};
 
+impl ResentFrame {
+    #[inline(always)]
+    pub(in crate::sequence) fn is_covered_by(self, ack: &Segment) -> bool {
+        !self.end.is_after(ack.ack())
+    }
+
+    /// Whether an acknowledgement or its block has an edge where the old segments had none.
+    #[inline(always)]
+    pub(in crate::sequence) fn has_shrunk_at(self, ack: &Segment) -> bool {
+        self.is_shrunk_by(ack.ack())
+            || (ack.marks.any(Marks::SACK)
+                && (self.is_shrunk_by(ack.sack_start()) || self.is_shrunk_by(ack.sack_end())))
+    }
+}
+
 impl PairMut<'_> {
     /// Takes in a sighting before it is counted. The receiver keeps one resent frame at a time, until it has acknowledged it.
     #[inline]
     pub fn follow_resent_frames(&mut self, tap: TapId, segment: &Segment, payloads: Payloads) {
         if let Some(frame) = self.sender.awaited_frame().filter(|_| segment.flags.any(Flags::ACK)) {
-            let block = segment.marks.any(Marks::SACK).then(|| [segment.sack_start(), segment.sack_end()]);
-            if block.into_iter().flatten().chain([segment.ack()]).any(|edge| frame.is_shrunk_by(edge)) {
+            if frame.has_shrunk_at(segment) {
                 self.peer.stream.loss.edit(|boxed| boxed.has_merged_parts = true);
             }
-            if !frame.end.is_after(segment.ack()) {
+            if frame.is_covered_by(segment) {
                 self.sender.stream.loss.edit(|boxed| boxed.awaited_frame = None);
             }
         }
@@ -54,7 +68,7 @@ impl HalfConnection {
     }
 
     #[inline]
-    fn awaited_frame(&self) -> Option<ResentFrame> {
+    pub(in crate::sequence) fn awaited_frame(&self) -> Option<ResentFrame> {
         self.stream.loss.boxed()?.awaited_frame
     }
 

@@ -97,10 +97,11 @@ impl ResentFrame {
         [len > most, !len.is_multiple_of(most)]
     }
 
+    #[inline]
     fn is_shrunk_by(self, edge: SeqNumber) -> bool {
         let (bytes, [least, most]) = (edge - self.start, [self.least, self.most].map(u32::from));
-        let mut counts = bytes.div_ceil(most.max(1))..=bytes / least.max(1);
+        let counts = || bytes.div_ceil(most.max(1))..=bytes / least.max(1);
         (LEAST_PART_BYTES..self.end - self.start).contains(&bytes)
-            && !counts.any(|count| bytes.is_multiple_of(count))
+            && !counts().any(|count| bytes.is_multiple_of(count))
     }
 }
