@@ -174,6 +174,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Figures in summaries](figures-in-summaries.md) | Store drops, segments and abandoned minutes, where reports derived them. |
 | [Reports that say less](reports-that-say-less.md) | Where a report cannot know a figure, it gives wider bounds or a note. |
 | [One row for a connection](one-row-for-a-connection.md) | How `records` and the views join a connection's pieces. |
+| [Joining a NAT's legs](joining-legs.md) | Both ISNs and no rival, found by a second search. The pool always has pseudonyms. |
 | [The console's search](console-search.md) | Join on the server, and search by what reports count; fall back to records when that takes too long. |
 | [Open connections](open-connections.md) | Ask the workers, a bounded part of a shard at a time. |
 | [Traffic alerts](traffic-alerts.md) | The console exports gauges of one finished minute; the thresholds, and the times to fire. |

@@ -1,8 +1,8 @@
 -- The views that the other queries use. First say where the sink's late gaps and records are:
 --   CREATE VIEW late_gaps AS SELECT * FROM file('/var/lib/crosstap/records/late-gaps/**/*.json', LineAsString, 'line String');
---   CREATE VIEW records AS SELECT * FROM file('/var/lib/crosstap/records/**/*.parquet');
--- or s3('https://HOST/BUCKET/PREFIX/...') in place of file(). ClickHouse takes the columns from one file, so
--- while a sink holds files of several versions, define the records so:
+--   CREATE VIEW records AS SELECT * FROM file('/var/lib/crosstap/records/**/*.parquet') SETTINGS schema_inference_mode = 'union';
+-- or s3('https://HOST/BUCKET/PREFIX/...') in place of file(). Without that setting, ClickHouse takes the columns from one
+-- file, which may be too old to have a NAT's. While a sink holds files of version 1 and later ones, define the records so:
 --   CREATE VIEW records AS SELECT *, _path IN (
 --       SELECT _path FROM file('/var/lib/crosstap/records/**/*.parquet', ParquetMetadata) WHERE num_columns = 63
 --   ) AS version_1 FROM file('/var/lib/crosstap/records/**/*.parquet') SETTINGS schema_inference_mode = 'union';
@@ -21,7 +21,7 @@ FROM (
     FROM merge('^(late_gaps|crosstap_progress)$')
 ) WHERE startsWith(key, 'records gaps ') GROUP BY minute;
 
--- The records with the marks of late gaps, in place of `records`. Those of earlier versions get the columns that they lack.
+-- The records with the marks of late gaps, in place of `records`. Those of older versions get the columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
 WITH
     arrayFilter(gap -> coalesce(gap.2 <= last_seen AND last_seen < gap.3, 0)
@@ -34,20 +34,18 @@ WITH
     arrayFilter(reason -> has(stored.partial_reasons, reason) OR has(late_reasons, reason),
         ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel']) AS reasons,
     arraySort(arrayDistinct(arrayConcat(stored.missing_taps, late_taps))) AS missing
-SELECT stored.* EXCEPT (resumes, is_old, own_nat, own_leg, own_nat_end) REPLACE (toBool(notEmpty(reasons)) AS partial, reasons AS partial_reasons, missing AS missing_taps),
+SELECT stored.* EXCEPT (resumes, is_old, own_nat, own_leg, own_end) REPLACE (toBool(notEmpty(reasons)) AS partial, reasons AS partial_reasons, missing AS missing_taps),
     resumes AS resumed_from,
     multiIf(empty(reasons), NULL,
         NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], reasons) OR (hasAny(missing, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
         'own_taps', has(reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
-    own_nat AS nat, own_leg AS leg, own_nat_end AS nat_end,
-    is_old AS version_1
+    own_nat AS nat, own_leg AS leg, own_end AS nat_end, is_old AS version_1
 FROM (
     SELECT * EXCEPT '^(resumed_from|partial_scope|nat|leg|nat_end|version_1|ip_version|batch)$',
-        coalesce(COLUMNS('^nat$'), NULL::Nullable(String)) AS own_nat,
-        coalesce(COLUMNS('^leg$'), NULL::Nullable(String)) AS own_leg,
-        coalesce(COLUMNS('^nat_end$'), NULL::Nullable(String)) AS own_nat_end,
         coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
+        coalesce(COLUMNS('^nat$'), NULL::Nullable(String)) AS own_nat, coalesce(COLUMNS('^leg$'), NULL::Nullable(String)) AS own_leg,
+        coalesce(COLUMNS('^nat_end$'), NULL::Nullable(String)) AS own_end,
         coalesce(COLUMNS('^version_1$'), empty([COLUMNS('^resumed_from$')])) AS is_old
     FROM records
 ) AS stored LEFT JOIN late_gaps_by_minute ON minute = intDiv(toUnixTimestamp64Micro(assumeNotNull(stored.last_seen)), 60000000);
@@ -226,15 +224,115 @@ SELECT
         OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], partial_reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
         'own_taps', has(partial_reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
-    argMin(p.nat, p.first_seen) AS nat,
-    argMin(p.leg, p.first_seen) AS leg,
-    argMin(p.nat_end, p.first_seen) AS nat_end,
+    argMin(p.nat, p.first_seen) AS nat, argMin(p.leg, p.first_seen) AS leg, argMin(p.nat_end, p.first_seen) AS nat_end,
     count() AS pieces
 FROM pieces AS p GROUP BY client_ip, client_port, server_ip, server_port, began;
 
--- One row per connection, as `crosstap records --joined` gives it. Most are one record, and grouping them would take
--- most of the time and memory.
-CREATE OR REPLACE VIEW connections AS
+-- One row for the pieces of each connection, or of each leg through a NAT. Most are one record, and grouping them would
+-- take most of the time and memory.
+CREATE OR REPLACE VIEW folded_records AS
 SELECT * EXCEPT (version_1, began, is_piece), 1::UInt64 AS pieces FROM version_2_records
 WHERE NOT is_piece AND resumed_from IS NULL
 UNION ALL SELECT * FROM joined_pieces;
+
+-- A NAT's legs. Two that are one connection have the same `pair`. docs/nat.md has the rule.
+CREATE OR REPLACE VIEW paired_legs AS
+WITH
+    (one, two) -> one.1 != two.1 AND hasAny(one.2, two.2) AS are_facing,
+    -- The leg nearer to the client may begin sooner only if SYNs were lost in between.
+    (one, two) -> two.3 <= one.3 + INTERVAL 2 SECOND OR one.5 AS may_precede,
+    sided AS (
+        WITH
+            hex(IPv6StringToNum(toString(toIPv6(assumeNotNull(far_ip))))) AS digits,
+            replaceRegexpOne(toString(assumeNotNull(near_ip)), '^::ffff:([0-9]+[.])', '\\1') AS near_text,
+            -- On an inside leg, also each IPv4 address that NAT64 may have put in an IPv6 one.
+            if(startsWith(digits, '00000000000000000000FFFF'), [right(digits, 8)], arrayConcat([digits], arrayMap(
+                at -> substring(left(digits, 16) || right(digits, 14), at, 8), if(is_inside, [9, 11, 13, 15, 17, 23], [])))) AS hosts
+        SELECT *, if(nat_end = 'client', server_ip, client_ip) AS far_ip,
+            if(nat_end = 'client', client_ip, server_ip) AS near_ip, if(nat_end = 'client', client_port, server_port) AS near_port,
+            if(handshake IN ('complete', 'inferred', 'half_open') AND client_isn IS NOT NULL, s2c_first_seq, NULL) AS server_isn,
+            coalesce(leg = 'inside', 0) AS is_inside, coalesce(is_inside = (nat_end = 'client'), 0) AS is_near_client,
+            (is_inside, hosts, assumeNotNull(first_seen), assumeNotNull(last_seen),
+                is_near_client AND coalesce(c2s_retransmissions != 0, 1), server_isn,
+                if(position(near_text, ':') > 0, '[' || near_text || ']', near_text) || ':' || toString(assumeNotNull(near_port))) AS own,
+            (nat, nat_end, if(nat_end = 'client', server_port, client_port), client_isn) AS family
+        FROM folded_records WHERE nat IS NOT NULL
+    ), ordered AS (
+        SELECT *, row_number() OVER in_order AS place, groupArray(own) OVER in_order AS neighbours
+        FROM sided WINDOW in_order AS (PARTITION BY family ORDER BY first_seen, leg ROWS BETWEEN 8 PRECEDING AND 8 FOLLOWING)
+    ), parted AS (
+        SELECT *, server_isn IS NULL OR own.3 > INTERVAL 2 SECOND + max(own.4) OVER (
+            PARTITION BY family, server_isn ORDER BY place ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS begins_run
+        FROM ordered
+    ), runs AS (
+        -- A run is the legs with the same numbers whose times overlap, directly or through others.
+        SELECT *, max(place * begins_run) OVER (PARTITION BY family, server_isn ORDER BY place) AS run FROM parted
+    ), compared AS (
+        SELECT *, count() OVER in_run AS size, if(place = run, last_value(own) OVER in_run, first_value(own) OVER in_run) AS other
+        FROM runs WINDOW in_run AS (PARTITION BY family, run ORDER BY place ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+    )
+SELECT *,
+    multiIf(server_isn IS NULL, 'no_handshake', size > 2, 'rivals',
+        NOT (are_facing(own, other) AND may_precede(own, other) AND may_precede(other, own)), 'no_other_leg', NULL) AS why_unpaired,
+    (family, if(why_unpaired IS NULL, run, place)) AS pair,
+    arraySort(arrayMap(near -> near.7, arrayFilter(near -> why_unpaired IS NOT NULL AND client_isn IS NOT NULL
+        AND own.1 != near.1 AND hasAny(own.2, near.2) AND coalesce(near.6 = own.6, 1)
+        AND greatest(own.3, near.3) <= least(own.4, near.4) + INTERVAL 2 SECOND, neighbours))) AS possible_legs
+FROM compared;
+
+-- The columns are in the order of `connections`.
+CREATE OR REPLACE VIEW joined_legs AS
+WITH
+    -- One direction of a leg. Its figures come from the upstream leg, unless only the other one saw it: 6 ranks them so.
+    -- The legs' parts 7 add up to what the NAT lost.
+    (is_up, taps, between_taps, after_tap, link, gap_bytes) -> (is_up, taps, between_taps, after_tap, link, 2 * notEmpty(taps) + is_up,
+        if(empty(taps) OR coalesce(gap_bytes > 0, 0), NULL,
+            if(is_up, after_tap, -after_tap - coalesce(between_taps, 0)))) AS crossing,
+    crossing(is_near_client, c2s_taps, c2s_lost_between_taps, c2s_lost_after_tap, c2s_lost_between, c2s_gap_bytes) AS c2s,
+    crossing(NOT is_near_client, s2c_taps, s2c_lost_between_taps, s2c_lost_after_tap, s2c_lost_between, s2c_gap_bytes) AS s2c,
+    way -> countIf(notEmpty(way.2)) = 2 AS is_seen_twice,
+    way -> if(count(way.7) = 2 AND coalesce(sum(way.7) >= 0, 0), sum(way.7), NULL) AS lost_in_nat,
+    way -> if(is_seen_twice(way), lost_in_nat(way) + sum(coalesce(way.3, 0)), argMax(way, way.6).3) AS lost_between_legs,
+    way -> if(is_seen_twice(way), argMin(way, way.6).4, argMax(way, way.6).4) AS lost_after_legs,
+    way -> multiIf(NOT is_seen_twice(way), argMax(way.5, way.6),
+        coalesce(lost_in_nat(way), 0) <= greatest(max(coalesce(way.3, 0)), 0), argMax(way.5, (coalesce(way.3, 0), way.1)),
+        max(length(way.2)) = 1, arrayConcat(argMax(way.2, way.6), argMin(way.2, way.6)), []) AS worst_link,
+    taps -> arraySort(groupUniqArrayArray(taps)) AS union_of,
+    taps -> ['none', 'one', 'several'][least(length(taps), 2) + 1] AS visibility_of,
+    arrayFilter(reason -> has(groupUniqArrayArray(partial_reasons), reason),
+        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel']) AS reasons
+SELECT
+    -- A tuple keeps argMax from passing over a null.
+    COLUMNS('^((client|server)_(ip|port)|roles_guessed|client_isn)$') APPLY (cell -> argMax(tuple(cell), is_inside).1),
+    min(first_seen), max(last_seen), argMax(handshake, is_inside), argMax(ending, is_inside), argMin(path, is_inside),
+    toBool(notEmpty(reasons)), reasons, union_of(missing_taps),
+    COLUMNS('rtt_') APPLY (cell -> argMax(tuple(cell), is_inside).1),
+    COLUMNS('^c2s_sight') APPLY sum,
+    COLUMNS('^c2s_(packets|bytes)$') APPLY (cell -> argMax(cell, c2s.6)),
+    union_of(c2s_taps), visibility_of(union_of(c2s_taps)),
+    COLUMNS('^c2s_(re.*|spurious.*|unclassified|gap.*|lost_before_tap)$') APPLY (cell -> argMax(tuple(cell), c2s.6).1),
+    lost_between_legs(c2s), lost_after_legs(c2s), worst_link(c2s),
+    COLUMNS('^c2s_(zero_windows|.*_seq)$') APPLY (cell -> argMax(tuple(cell), c2s.6).1),
+    COLUMNS('^s2c_sight') APPLY sum,
+    COLUMNS('^s2c_(packets|bytes)$') APPLY (cell -> argMax(cell, s2c.6)),
+    union_of(s2c_taps), visibility_of(union_of(s2c_taps)),
+    COLUMNS('^s2c_(re.*|spurious.*|unclassified|gap.*|lost_before_tap)$') APPLY (cell -> argMax(tuple(cell), s2c.6).1),
+    lost_between_legs(s2c), lost_after_legs(s2c), worst_link(s2c),
+    COLUMNS('^s2c_(zero_windows|.*_seq)$') APPLY (cell -> argMax(tuple(cell), s2c.6).1),
+    argMax(tuple(resumed_from), is_inside).1,
+    multiIf(empty(reasons), NULL, NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], reasons)
+        OR (hasAny(union_of(missing_taps), union_of(arrayConcat(c2s_taps, s2c_taps))) AND (hasAny(['tap_gap', 'tap_behind'], reasons)
+            OR argMax(coalesce(c2s_gap_bytes, 0), c2s.6) > 0 OR argMax(coalesce(s2c_gap_bytes, 0), s2c.6) > 0)),
+        'own_taps', has(reasons, 'after_gap'), 'origin', 'other_taps'),
+    any(nat), min(leg), any(nat_end), sum(pieces),
+    any(if(is_inside, NULL, near_ip)), any(if(is_inside, NULL, near_port)),
+    nullIf(argMin(far_ip, is_inside), argMax(far_ip, is_inside)),
+    lost_in_nat(c2s), lost_in_nat(s2c), any(why_unpaired), any(possible_legs)
+FROM paired_legs GROUP BY pair;
+
+-- One row per connection, as `crosstap records --joined` gives it.
+CREATE OR REPLACE VIEW connections AS
+SELECT *, NULL AS public_ip, NULL AS public_port, NULL AS nat64_ip, NULL AS c2s_lost_in_nat, NULL AS s2c_lost_in_nat,
+    NULL AS unpaired, [] AS candidates
+FROM folded_records WHERE nat IS NULL
+UNION ALL SELECT * FROM joined_legs;

@@ -26,7 +26,7 @@ SELECT unnest(json_transform_strict(content, '{"tap": "VARCHAR", "missing_from":
 FROM read_text(['late-gaps/none*'] || flatten([late_gap_patterns(string_split(pattern, '/'))
     FOR pattern IN regexp_extract_all(to_json(getvariable('records'))::VARCHAR, '"([^"]*)"', 1)]));
 
--- The files' rows, with the marks of late gaps. Those of version 1 get the two columns that they lack.
+-- The files' rows, with the marks of late gaps. Those of older versions get the columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
 WITH gaps_by_minute AS (
     SELECT minute, list(gap) AS gaps
@@ -124,8 +124,8 @@ CREATE OR REPLACE MACRO known_sum(count, has_sent) AS
     if(bool_or(has_sent AND count IS NULL), NULL, sum(count))::BIGINT;
 CREATE OR REPLACE MACRO visibility_of(taps) AS ['none', 'one', 'several'][least(len(taps), 2) + 1];
 
--- One row per connection, as `crosstap records --joined` gives it. docs/sink.md has each column's rule.
-CREATE OR REPLACE VIEW connections AS
+-- One row for the pieces of each connection, or of each leg through a NAT. docs/sink.md has each column's rule.
+CREATE OR REPLACE VIEW folded_records AS
 WITH resumed AS MATERIALIZED (
     SELECT (client_ip, client_port, server_ip, server_port, resumed_from) AS identity
     FROM records WHERE resumed_from IS NOT NULL
@@ -197,7 +197,7 @@ WITH resumed AS MATERIALIZED (
         arg_max(s2c_last_seq, last_seen) AS s2c_last_seq,
         if(bool_or(is_origin), NULL, arg_min_null(resumed_from, first_seen)) AS resumed_from,
         NULL AS partial_scope,
-        arg_min(nat, first_seen) AS nat, arg_min(leg, first_seen) AS leg, arg_min(nat_end, first_seen) AS nat_end,
+        arg_min(COLUMNS('^(nat|leg|nat_end)$'), first_seen),
         count(*) AS pieces,
         coalesce(arg_min(answer, first_seen) FILTER (answer != 'half_open'), max(answer)) AS late_answer
     FROM ranked GROUP BY client_ip, client_port, server_ip, server_port, began
@@ -211,4 +211,110 @@ SELECT * EXCLUDE (late_answer) REPLACE (partial_reasons != [] AS partial,
     CASE WHEN c2s_taps = [] OR s2c_taps = [] THEN path WHEN c2s_taps = s2c_taps THEN 'symmetric' ELSE 'asymmetric' END
         AS path,
     scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope)
+FROM joined;
+
+-- An IPv4 address in hexadecimal. An IPv6 address as it is, and on an inside leg also each IPv4 address that NAT64 may have put in it.
+CREATE OR REPLACE MACRO hex_groups(text) AS array_to_string([lpad(part, 4, '0') FOR part IN string_split(text, ':')], '');
+CREATE OR REPLACE MACRO hex_ipv6(ip) AS
+    if('::' IN ip, rpad(hex_groups(split_part(ip, '::', 1)), 32 - len(hex_groups(split_part(ip, '::', 2)))::INT, '0')
+        || hex_groups(split_part(ip, '::', 2)), hex_groups(ip));
+CREATE OR REPLACE MACRO hosts_in(ip, is_inside) AS CASE
+    WHEN ':' NOT IN ip THEN [array_to_string([printf('%02x', part::INT) FOR part IN string_split(ip, '.')], '')]
+    WHEN is_inside THEN [ip] || [substr(hex_ipv6(ip)[:16] || hex_ipv6(ip)[19:], place, 8) FOR place IN [9, 11, 13, 15, 17, 23]]
+    ELSE [ip] END;
+CREATE OR REPLACE MACRO are_facing(one, other) AS one.is_inside != other.is_inside AND list_has_any(one.hosts, other.hosts);
+-- The leg nearer to the client may begin sooner only if SYNs were lost in between.
+CREATE OR REPLACE MACRO may_precede(one, other) AS
+    other.first_seen <= one.first_seen + INTERVAL 2 SECOND OR one.is_near_client AND one.may_have_retried;
+
+-- A NAT's legs. Two that are one connection have the same `pair`. docs/nat.md has the rule.
+CREATE OR REPLACE VIEW paired_legs AS
+WITH sided AS (
+    SELECT *, if(nat_end = 'client', server_port, client_port) AS far_port,
+        if(nat_end = 'client', server_ip, client_ip) AS far_ip,
+        if(nat_end = 'client', client_ip, server_ip) AS near_ip, if(nat_end = 'client', client_port, server_port) AS near_port,
+        if(handshake IN ('complete', 'inferred', 'half_open') AND client_isn IS NOT NULL, s2c_first_seq, NULL) AS server_isn,
+        leg = 'inside' AS is_inside, is_inside = (nat_end = 'client') AS is_near_client,
+        struct_pack(is_inside := is_inside, is_near_client := is_near_client, server_isn := server_isn,
+            first_seen := first_seen, last_seen := last_seen, hosts := hosts_in(far_ip, is_inside),
+            may_have_retried := coalesce(c2s_retransmissions != 0, true),
+            endpoint := if(':' IN near_ip, '[' || near_ip || ']', near_ip) || ':' || near_port) AS own,
+        (nat, nat_end, far_port, client_isn) AS family
+    FROM folded_records WHERE nat IS NOT NULL
+), ordered AS (
+    SELECT *, row_number() OVER in_order AS place,
+        list(own) OVER (in_order ROWS BETWEEN 8 PRECEDING AND 8 FOLLOWING) AS neighbours
+    FROM sided WINDOW in_order AS (PARTITION BY family ORDER BY first_seen, leg)
+), parted AS (
+    SELECT *, server_isn IS NULL OR coalesce(first_seen > INTERVAL 2 SECOND + max(last_seen) OVER (
+        PARTITION BY family, server_isn ORDER BY place ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), true) AS begins_run
+    FROM ordered
+), runs AS (
+    -- A run is the legs with the same numbers whose times overlap, directly or through others.
+    SELECT *, max(place * begins_run::INT) OVER (PARTITION BY family, server_isn ORDER BY place) AS run FROM parted
+), compared AS (
+    SELECT *, count(*) OVER (PARTITION BY family, run) AS size, coalesce(lag(own) OVER in_run, lead(own) OVER in_run) AS other
+    FROM runs WINDOW in_run AS (PARTITION BY family, run ORDER BY place)
+)
+SELECT *,
+    CASE WHEN server_isn IS NULL THEN 'no_handshake' WHEN size > 2 THEN 'rivals'
+        WHEN size = 1 OR NOT (are_facing(own, other) AND may_precede(own, other) AND may_precede(other, own)) THEN 'no_other_leg'
+        END AS unpaired,
+    (family, if(unpaired IS NULL, run, place)) AS pair,
+    if(unpaired IS NULL OR client_isn IS NULL, NULL, nullif(list_sort([near.endpoint FOR near IN neighbours
+        IF are_facing(own, near) AND coalesce(near.server_isn = server_isn, true)
+            AND greatest(first_seen, near.first_seen) <= least(last_seen, near.last_seen) + INTERVAL 2 SECOND]), [])) AS candidates
+FROM compared;
+
+-- One direction of a leg. Its figures come from the upstream leg, unless only the other one saw it.
+CREATE OR REPLACE MACRO crossing(is_up, taps, between_taps, after_tap, link, gap_bytes) AS struct_pack(
+    is_up := is_up, taps := taps, between_taps := between_taps, after_tap := after_tap, link := link,
+    rank := 2 * (taps != [])::INT + is_up::INT,
+    in_nat := if(taps = [] OR gap_bytes > 0, NULL, if(is_up, after_tap, -after_tap - coalesce(between_taps, 0))));
+CREATE OR REPLACE MACRO is_seen_twice(way) AS count_if(way.taps != []) = 2;
+CREATE OR REPLACE MACRO lost_in_nat(way) AS if(count(way.in_nat) = 2 AND sum(way.in_nat) >= 0, sum(way.in_nat), NULL)::BIGINT;
+CREATE OR REPLACE MACRO lost_between_legs(way) AS
+    if(is_seen_twice(way), lost_in_nat(way) + sum(coalesce(way.between_taps, 0)), arg_max_null(way.between_taps, way.rank))::BIGINT;
+CREATE OR REPLACE MACRO lost_after_legs(way) AS
+    if(is_seen_twice(way), arg_min_null(way.after_tap, way.rank), arg_max_null(way.after_tap, way.rank));
+CREATE OR REPLACE MACRO worst_link(way) AS CASE
+    WHEN NOT is_seen_twice(way) THEN arg_max_null(way.link, way.rank)
+    WHEN coalesce(lost_in_nat(way), 0) <= greatest(max(way.between_taps), 0)
+        THEN arg_max_null(way.link, (coalesce(way.between_taps, 0), way.is_up))
+    WHEN max(len(way.taps)) = 1 THEN arg_max(way.taps, way.rank) || arg_min(way.taps, way.rank) END;
+
+-- One row per connection, as `crosstap records --joined` gives it.
+CREATE OR REPLACE VIEW connections AS
+WITH crossings AS (
+    SELECT *,
+        crossing(is_near_client, c2s_taps, c2s_lost_between_taps, c2s_lost_after_tap, c2s_lost_between, c2s_gap_bytes) AS c2s,
+        crossing(NOT is_near_client, s2c_taps, s2c_lost_between_taps, s2c_lost_after_tap, s2c_lost_between, s2c_gap_bytes) AS s2c
+    FROM paired_legs
+), joined AS MATERIALIZED (
+    -- DuckDB 1.5.1 deadlocks if this is left inside the union below.
+    SELECT arg_max_null(COLUMNS('^((client|server)_(ip|port|rtt_us)|roles_guessed|client_isn|handshake.*|ending|rtt_.*|resumed_from|nat|leg|nat_end)$'), is_inside),
+        min(first_seen) AS first_seen, max(last_seen) AS last_seen, arg_min(path, is_inside) AS path,
+        ordered_reasons(flatten(list(partial_reasons))) AS partial_reasons, union_of(missing_taps) AS missing_taps,
+        sum(COLUMNS('^c2s_sight'))::BIGINT,
+        arg_max_null(COLUMNS('^c2s_(packets|bytes|re.*|spurious.*|unclassified|gap.*|lost_before_tap|zero_windows|.*_seq)$'), c2s.rank),
+        union_of(c2s_taps) AS c2s_taps, visibility_of(union_of(c2s_taps)) AS c2s_visibility,
+        lost_in_nat(c2s) AS c2s_lost_in_nat, lost_between_legs(c2s) AS c2s_lost_between_taps,
+        lost_after_legs(c2s) AS c2s_lost_after_tap, worst_link(c2s) AS c2s_lost_between,
+        sum(COLUMNS('^s2c_sight'))::BIGINT,
+        arg_max_null(COLUMNS('^s2c_(packets|bytes|re.*|spurious.*|unclassified|gap.*|lost_before_tap|zero_windows|.*_seq)$'), s2c.rank),
+        union_of(s2c_taps) AS s2c_taps, visibility_of(union_of(s2c_taps)) AS s2c_visibility,
+        lost_in_nat(s2c) AS s2c_lost_in_nat, lost_between_legs(s2c) AS s2c_lost_between_taps,
+        lost_after_legs(s2c) AS s2c_lost_after_tap, worst_link(s2c) AS s2c_lost_between,
+        sum(pieces)::BIGINT AS pieces,
+        any_value(near_ip) FILTER (NOT is_inside) AS public_ip, any_value(near_port) FILTER (NOT is_inside) AS public_port,
+        nullif(arg_min(far_ip, is_inside), arg_max(far_ip, is_inside)) AS nat64_ip,
+        any_value(unpaired) AS unpaired, any_value(candidates) AS candidates
+    FROM crossings GROUP BY pair
+)
+SELECT *, NULL AS public_ip, NULL AS public_port, NULL AS nat64_ip, NULL AS c2s_lost_in_nat, NULL AS s2c_lost_in_nat,
+    NULL AS unpaired, NULL AS candidates
+FROM folded_records WHERE nat IS NULL
+UNION ALL BY NAME
+SELECT *, partial_reasons != [] AS partial,
+    scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope
 FROM joined;

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use crosstap_export::Labels;
 use crosstap_record::Record;
 use crosstap_report::text::{RecordPrinter, TextFormat, Value};
-use crosstap_report::{Explanation, community_id};
+use crosstap_report::{Explanation, JoinedConnection, Translation, community_id};
 
 use crate::output;
 
@@ -49,13 +49,15 @@ impl ListingArgs {
 
     pub fn start(&self, RowKind { is_joined, is_held }: RowKind) -> io::Result<ListingPrinter<'_>> {
         let extra = [is_joined.then_some("pieces"), self.community_id.then_some("community_id")];
-        let extra: Vec<_> = extra.into_iter().flatten().collect();
+        let of_nat = Translation::COLUMNS.into_iter().filter(|_| is_joined);
+        let extra: Vec<_> = extra.into_iter().flatten().chain(of_nat).collect();
         let mut printer = RecordPrinter::with_extra(
             BufWriter::with_capacity(PIPE_BYTES, io::stdout().lock()),
             self.format,
             &extra,
         )?;
         printer.are_held = is_held;
+        printer.hide_if_empty(&Translation::COLUMNS);
         printer.fit(output::screen_width());
         Ok(ListingPrinter {
             listing: self,
@@ -78,12 +80,35 @@ pub struct ListingPrinter<'a> {
 
 impl ListingPrinter<'_> {
     /// Breaks once the limit is reached, or printing has failed.
-    pub fn print(&mut self, record: &Record, pieces: Option<usize>, labels: &Labels) -> ControlFlow<()> {
-        let pieces = pieces.map(|pieces| Value::Number(pieces as i64));
+    pub fn print(&mut self, record: &Record, labels: &Labels) -> ControlFlow<()> {
+        self.print_row(record, labels, None)
+    }
+
+    pub fn print_joined(&mut self, found: JoinedConnection) -> ControlFlow<()> {
+        self.print_row(&found.record, found.labels, Some(&found))
+    }
+
+    fn print_row(
+        &mut self,
+        record: &Record,
+        labels: &Labels,
+        joined: Option<&JoinedConnection>,
+    ) -> ControlFlow<()> {
+        let pieces = joined.map(|joined| Value::Number(joined.pieces as i64));
         let id = self.listing.community_id.then(|| Value::Text(community_id(record.client, record.server)));
+        let nat = joined.and_then(|joined| joined.nat.as_ref());
+        let of_nat = joined.into_iter().flat_map(|_| Translation::values(nat, record));
         self.outcome = match &mut self.printer {
-            Some(printer) => printer.print_with_extra(record, labels, pieces.into_iter().chain(id)),
-            None => writeln!(io::stdout(), "{}", Explanation::of(record, labels, self.is_held)),
+            Some(printer) => {
+                printer.print_with_extra(record, labels, pieces.into_iter().chain(id).chain(of_nat))
+            }
+            None => {
+                writeln!(
+                    io::stdout(),
+                    "{}",
+                    Explanation::of(record, labels, self.is_held).through(nat, record, labels)
+                )
+            }
         };
         self.printed += 1;
         let goes_on = self.outcome.is_ok() && self.printed < self.listing.limit();

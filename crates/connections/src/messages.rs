@@ -41,6 +41,8 @@ pub struct ShardAnswer {
     pub shard: ShardId,
     /// The capture time that its figures reach.
     pub position: CaptureTime,
-    /// The open pieces that match, and the later pieces that have the wanted endpoints.
+    /// The open pieces that match, and the later pieces and legs that may once they are joined.
     pub records: Vec<Record>,
+    /// The names of the NATs, by id. A node's list changes with its configuration.
+    pub nats: Vec<String>,
 }

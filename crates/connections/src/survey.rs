@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use crosstap_export::Labels;
+use crosstap_export::columns::Vocabulary;
 use crosstap_protocol::ids::ShardId;
+use crosstap_record::{NatLeg, Record};
 use crosstap_report::{OpenPieces, StillOpen};
 use crosstap_timing::CaptureTime;
 
@@ -41,6 +43,18 @@ impl Survey {
         StillOpen { pieces, doubts: doubts.into_iter().map(note).collect() }
     }
 
+    /// Takes in the answer to a second question, for the other legs of this one's.
+    pub fn add_other_legs(&mut self, other: Survey) {
+        let is_added = self.pieces.add_other_legs(other.pieces);
+        self.position = self.position.min(other.position);
+        self.doubts.extend(
+            (other.has_more || !is_added)
+                .then(|| "too many legs of a NAT match to join them all. Narrow the search".into()),
+        );
+        self.doubts
+            .extend(Vec::from_iter(other.doubts.into_iter().filter(|doubt| !self.doubts.contains(doubt))));
+    }
+
     /// Each of `answers` is a node's, or says why that node gave none. The first `shard_count` shards should answer.
     pub fn of(shard_count: u16, answers: Vec<Result<NodeAnswer, String>>) -> Survey {
         let (mut all, mut failures) = (NodeAnswer::default(), Vec::new());
@@ -71,6 +85,7 @@ impl Survey {
             }),
         ];
         let taps = all.taps.into_iter().map(|name| (name, String::new())).collect();
+        let mut labels = Labels::new(taps, Default::default());
         Survey {
             position: shards
                 .values()
@@ -78,13 +93,24 @@ impl Survey {
                 .min()
                 .filter(|&time| time > CaptureTime::ZERO),
             pieces: OpenPieces {
-                records: shards.into_values().flat_map(|answer| answer.records).collect(),
-                labels: Labels::new(taps, Default::default()),
+                records: shards.into_values().flat_map(|answer| records_of(answer, &mut labels)).collect(),
+                other_legs: Vec::new(),
+                labels,
             },
             has_more: all.has_more,
             doubts: doubts.into_iter().flatten().collect(),
         }
     }
+}
+
+/// Gives each NAT its id in `labels`.
+fn records_of(ShardAnswer { mut records, nats, .. }: ShardAnswer, labels: &mut Labels) -> Vec<Record> {
+    let ids = Vec::from_iter(nats.iter().map(|name| Vocabulary::Nat.number(name, labels)));
+    for record in &mut records {
+        record.nat =
+            record.nat.and_then(|own| Some(NatLeg { nat: (*ids.get(usize::from(own.nat))?)?, ..own }));
+    }
+    records
 }
 
 fn describe_silence(shards: &[u16], shard_count: u16, failures: &[String]) -> String {
@@ -113,7 +139,7 @@ mod tests {
     }
 
     fn answer(shards: &[u16], position: CaptureTime) -> Result<NodeAnswer, String> {
-        let shard = |&id| ShardAnswer { shard: ShardId(id), position, records: Vec::new() };
+        let shard = |&id| ShardAnswer { shard: ShardId(id), position, records: Vec::new(), nats: Vec::new() };
         Ok(NodeAnswer { shards: shards.iter().map(shard).collect(), ..NodeAnswer::default() })
     }
 

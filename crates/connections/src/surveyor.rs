@@ -45,18 +45,26 @@ impl Surveyor {
             bail!(ReportError::UnknownName(format!("the cluster has no tap {name:?}. Its taps: {known}")));
         }
         let nodes: Vec<_> = status.nodes.iter().filter(|node| node.up || node.shards > 0).collect();
-        let question = &Question { filter: filter.clone(), rows: rows.min(MAX_ROWS / nodes.len().max(1)) };
-        let answers = nodes.into_iter().map(|node| async move {
-            self.ask_node(node, question).await.map_err(|error| format!("{error:#}"))
-        });
         let running = status.shards - status.paused_shards;
-        let mut survey = Survey::of(running, join_all(answers).await);
+        // Two legs of a NAT make one row.
+        let mut survey = self.ask_all(&nodes, running, filter.clone(), rows.saturating_mul(2)).await;
+        if let Some(of_legs) = RecordFilter::of_other_legs(survey.pieces.records.iter()) {
+            survey.add_other_legs(self.ask_all(&nodes, running, of_legs, MAX_ROWS).await);
+        }
         survey.doubts.extend(describe_pause(
             self.shards.as_ref().and_then(|shards| shards.shard_of(filter)),
             status.paused_shards,
             status.shards,
         ));
         Ok(survey)
+    }
+
+    async fn ask_all(&self, nodes: &[&NodeStatus], shards: u16, filter: RecordFilter, rows: usize) -> Survey {
+        let question = &Question { filter, rows: rows.min(MAX_ROWS / nodes.len().max(1)) };
+        let answers = nodes.iter().map(|node| async move {
+            self.ask_node(node, question).await.map_err(|error| format!("{error:#}"))
+        });
+        Survey::of(shards, join_all(answers).await)
     }
 
     async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<NodeAnswer> {

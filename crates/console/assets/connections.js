@@ -90,6 +90,10 @@ async function searchExported(wanted) {
 function includes(open, exported, isFromTable) {
   const ends = ["client_port", "server_port", ...(isFromTable ? [] : ["client_ip", "server_ip"])];
   const began = (record) => record.resumed_from ?? record.first_seen;
+  // The sink may have one leg of a NAT, while the nodes still hold the other.
+  if (open.nat != null && open.nat === exported.nat && open.public_port != null && open.public_port === exported.public_port) {
+    if (open.client_isn != null && open.client_isn === exported.client_isn && open.s2c_first_seq === exported.s2c_first_seq) return true;
+  }
   return ends.every((column) => open[column] === exported[column]) && began(open) === began(exported) && open.first_seen <= exported.first_seen;
 }
 
@@ -132,6 +136,16 @@ function searchForm() {
 }
 
 const endpoint = (address, port) => (address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`);
+
+// The client and the server, and below the end that a NAT translates, what it is on the other side.
+function endpoints(r) {
+  const ends = [endpoint(r.client_ip, r.client_port), endpoint(r.server_ip, r.server_port)];
+  if (r.nat == null) return ends;
+  const isJoined = r.leg === "inside" && r.public_ip != null;
+  const other = isJoined ? `as ${endpoint(r.public_ip, r.public_port)}` : `only ${r.leg} ${r.nat}`;
+  return ends.toSpliced(r.nat_end === "client" ? 1 : 2, 0, other);
+}
+
 const plain = (value) => (value == null ? null : [value].flat().join(", ") || "none");
 const lines = (items, tone) => items.map((item) => html("div", { class: tone }, item));
 
@@ -150,7 +164,7 @@ function recordTable(records, empty) {
     ["Last seen", (r) => html("button", { title: "Explain this connection", click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
     ["#Lasted", (r) => atLeast(r, `${exact(Math.round((Date.parse(r.last_seen) - Date.parse(r.first_seen)) / 1000))} s`)],
     ["Ending", (r) => (isUpToDate(r) ? r.ending : `${r.ending}, may have gone on`)],
-    ["Client, server", (r) => lines([endpoint(r.client_ip, r.client_port), endpoint(r.server_ip, r.server_port)], "endpoint")],
+    ["Client, server", (r) => lines(endpoints(r), "endpoint")],
     ["Handshake, path", (r) => lines([beginning(r), concluded(r, "path")])],
     ["Out at", (r) => lines(r.words.routes[0])],
     ["Back at", (r) => lines(r.words.routes[1])],

@@ -19,8 +19,8 @@ use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
     Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, ReportKind,
-    ReportTable, TimeRange, Verdict, community_id, find_connections, find_records, latest_minute,
-    pause_notes, reached, report_with_open,
+    ReportTable, TimeRange, Translation, Verdict, community_id, find_connections, find_records,
+    latest_minute, pause_notes, reached, report_with_open,
 };
 use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, Micros};
@@ -233,7 +233,8 @@ async fn open_connections(
 }
 
 fn columns(is_joined: bool) -> Vec<&'static str> {
-    record_columns().chain(["community_id"]).chain(is_joined.then_some("pieces")).collect()
+    let of_joined = ["pieces"].into_iter().chain(Translation::COLUMNS).filter(|_| is_joined);
+    record_columns().chain(["community_id"]).chain(of_joined).collect()
 }
 
 /// The rows that were seen last, of those that a search has found.
@@ -249,7 +250,7 @@ struct Latest {
 
 impl Latest {
     fn add_joined(&mut self, found: JoinedConnection) -> ControlFlow<()> {
-        self.add(&found.record, found.labels, Some(found.pieces));
+        self.add(&found.record, found.labels, Some(&found));
         ControlFlow::Continue(())
     }
 
@@ -284,7 +285,7 @@ impl Latest {
         Ok(())
     }
 
-    fn add(&mut self, record: &Record, labels: &Labels, pieces: Option<usize>) {
+    fn add(&mut self, record: &Record, labels: &Labels, joined: Option<&JoinedConnection>) {
         self.count += 1;
         let key = (record.last_seen, self.count);
         if self.count <= RECORDS_SHOWN
@@ -292,8 +293,13 @@ impl Latest {
         {
             let mut row = shown_values(record, labels, self.is_held);
             row.push(Value::Text(community_id(record.client, record.server)));
-            row.extend(pieces.map(|pieces| Value::Number(pieces as i64)));
-            self.rows.insert(key, (row, Explanation::of(record, labels, self.is_held)));
+            let nat = joined.and_then(|joined| joined.nat.as_ref());
+            if let Some(joined) = joined {
+                row.push(Value::Number(joined.pieces as i64));
+                row.extend(Translation::values(nat, record));
+            }
+            let words = Explanation::of(record, labels, self.is_held).through(nat, record, labels);
+            self.rows.insert(key, (row, words));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Parquet's split-block Bloom filters, over the text of addresses.
+//! Parquet's split-block Bloom filters, over the text of addresses and over clients' ISNs.
 //!
 //! A value sets bits in one block of 32 bytes, so a look-up fetches only that block of each filter.
 
@@ -45,7 +45,7 @@ fn hash_chosen<const LENGTH: usize>(texts: &Texts, chosen: &[u8], hashes: &mut V
     ));
 }
 
-/// Collects the addresses of one column chunk.
+/// Collects the values of one column chunk.
 #[derive(Default)]
 pub struct FilterBuilder {
     hashes: Vec<u64>,
@@ -54,6 +54,10 @@ pub struct FilterBuilder {
 impl FilterBuilder {
     pub fn add(&mut self, addresses: &[IpAddr]) {
         dispatch!(Level::new(), simd => self.add_hashes(simd, addresses));
+    }
+
+    pub fn add_numbers(&mut self, numbers: &[i64]) {
+        self.hashes.extend(numbers.iter().map(|number| hash(&number.to_le_bytes())));
     }
 
     /// The hash branches on a text's length, so texts are made first and then hashed in order of length.
@@ -85,7 +89,7 @@ impl FilterBuilder {
         self.hashes.capacity() * size_of::<u64>()
     }
 
-    /// The finished Bloom filter, or `None` if no address was added.
+    /// The finished Bloom filter, or `None` if nothing was added.
     pub fn finish(self) -> Option<Sbbf> {
         if self.hashes.is_empty() {
             return None;
@@ -116,19 +120,19 @@ pub fn memory_bytes(filter: &Sbbf) -> usize {
     filter.num_blocks() * size_of::<BloomBlock>()
 }
 
-/// Where in the file the block lies that would hold `address`, if the chunk has a filter.
-pub fn block_of(chunk: &ColumnChunkMetaData, address: &AddressText) -> Option<Range<u64>> {
+/// Where in the file the block lies that would hold `value`, if the chunk has a filter.
+pub fn block_of(chunk: &ColumnChunkMetaData, value: &[u8]) -> Option<Range<u64>> {
     let length = u64::try_from(chunk.bloom_filter_length()?).ok()?;
     let end = u64::try_from(chunk.bloom_filter_offset()?).ok()? + length;
     // The header before the blocks is shorter than one of them.
     let blocks = Some(length / BLOCK_BYTES).filter(|&blocks| blocks > 0)?;
-    let start = end - (blocks - block_number(hash(address.as_bytes()), blocks)) * BLOCK_BYTES;
+    let start = end - (blocks - block_number(hash(value), blocks)) * BLOCK_BYTES;
     Some(start..start + BLOCK_BYTES)
 }
 
 /// `block` is what lies at [`block_of`].
-pub fn may_hold(block: &[u8], address: &AddressText) -> bool {
-    Sbbf::new(block).check(address.as_bytes())
+pub fn may_hold(block: &[u8], value: &[u8]) -> bool {
+    Sbbf::new(block).check(value)
 }
 
 #[inline(always)]

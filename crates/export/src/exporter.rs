@@ -183,7 +183,8 @@ impl ChunkWriter {
         let day = minute / DAY_MINUTES;
         self.chunk.record_minutes.insert(minute);
         let open = &mut self.open.entry(day).or_default()[Shape::of(like) as usize];
-        let written = write(open.get_or_insert_with(RowGroupBuilder::new), &self.labels, &mut self.scratch);
+        let builder = open.get_or_insert_with(|| RowGroupBuilder::new(&self.labels));
+        let written = write(builder, &self.labels, &mut self.scratch);
         if let Some(full) = open.take_if(|builder| builder.is_full()) {
             self.chunk.row_groups.push((day, full.finish(&self.labels, &mut self.scratch)));
         }

@@ -30,5 +30,5 @@ pub use footer::{Footer, SMALL_FILE_BYTES};
 pub use labels::Labels;
 pub use prefixes::{AutonomousSystems, Nats, PrefixError, PrefixGroups, parse_prefix};
 pub use problem::{FormatError, Problem};
-pub use read::{Candidate, CellTest, Condition, FileBytes, RecordFile, decode_records};
+pub use read::{Candidate, CellTest, Condition, FileBytes, NumberSet, RecordFile, decode_records};
 pub use summary::{TapHealth, health_file};

@@ -22,7 +22,8 @@ use crate::listener::Services;
 use crate::replica::Replica;
 use crate::unpublished::Unpublished;
 
-const MAX_QUESTION_BYTES: usize = 64 << 10;
+/// It may name the ISN of each row that all nodes have sent.
+const MAX_QUESTION_BYTES: usize = 4 << 20;
 /// Further questions wait for their turn, within their time.
 const QUESTIONS_AT_ONCE: usize = 2;
 static TURNS: Semaphore = Semaphore::const_new(QUESTIONS_AT_ONCE);
@@ -113,7 +114,7 @@ async fn await_closed(shards: &[ShardAnswer], mut state: watch::Receiver<Arc<Rep
 struct SharedQuestion {
     question: Question,
     matches: RowLimit,
-    /// For later pieces that do not match, but might once they are joined. They must not crowd the matches out.
+    /// For later pieces and legs that do not match, but might once they are joined. They must not crowd the matches out.
     to_join: RowLimit,
 }
 
@@ -156,7 +157,8 @@ impl Search {
             Scanned::Void => self.forget_shard(),
             Scanned::Whole { shard, position } => {
                 let records = std::mem::take(&mut self.found).into_values().collect();
-                _ = self.finished.send(ShardAnswer { shard, position, records });
+                let nats = inspection.labels.nat_names().map(String::from).collect();
+                _ = self.finished.send(ShardAnswer { shard, position, records, nats });
             }
         }
         !self.finished.is_closed()
@@ -180,12 +182,13 @@ impl Inspector for Collector<'_> {
         self.query.question.filter.passes_endpoints(endpoints) && !self.query.matches.is_exceeded()
     }
 
-    fn take(&mut self, name: (FlowKey, u8), record: Record) {
+    fn take(&mut self, name: (FlowKey, u8), mut record: Record) {
+        record.nat = self.labels.leg_of(&record);
         let SharedQuestion { question, matches, to_join } = self.query;
         let is_kept = match question.filter.passes(&record, self.labels) {
             _ if self.found.contains_key(&name) => true,
             true => matches.take(),
-            false => record.resumed_from.is_some() && to_join.take(),
+            false => question.filter.may_pass_joined(&record, self.labels) && to_join.take(),
         };
         if is_kept {
             self.found.insert(name, record);

@@ -40,7 +40,7 @@ pub use affected::StillOpen;
 pub use community_id::community_id;
 pub use error::ReportError;
 pub use explain::Explanation;
-pub use joined::{JoinLimits, JoinedConnection, OpenPieces, find_connections};
+pub use joined::{JoinLimits, JoinedConnection, OpenPieces, Translation, Unpaired, find_connections};
 pub use load::{latest_minute, reached};
 pub use lookup::{FoundRecords, RecordFilter, find_records};
 pub use pauses::pause_notes;

@@ -7,9 +7,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use crosstap_export::late_gaps::LateGaps;
 use crosstap_export::layout::{RECORDS, RecordPath, SUMMARIES, minutes_text};
 use crosstap_export::{
-    Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
+    Candidate, CellTest, Condition, FormatError, Labels, NumberSet, Problem, RecordFile, parse_prefix,
 };
-use crosstap_record::{Direction, Handshake, Inferred, PartialScope, Path, Record, Taps};
+use crosstap_record::{Direction, Handshake, Inferred, Leg, PartialScope, Path, Record, Taps};
 use crosstap_sink::{
     Expired, FileKind, RecordWalk, Sink, SinkError, WalkOrder, audit, off_thread, read_late_gaps,
 };
@@ -81,6 +81,12 @@ pub struct RecordFilter {
     /// Only partial records of this scope. Reports leave out those of own_taps
     #[arg(long, value_name = "SCOPE", value_parser = one_of(PartialScope::ALL, PartialScope::as_str))]
     pub partial_scope: Option<PartialScope>,
+    /// Unless it is empty, the client's ISN is one of these, which are in ascending order.
+    #[arg(skip)]
+    pub client_isns: Vec<u32>,
+    /// Only records that are a leg of a NAT.
+    #[arg(skip)]
+    pub only_legs: bool,
 }
 
 fn one_of<T: Copy + Send + Sync>(
@@ -141,6 +147,8 @@ impl RecordFilter {
         };
         let lost_on_link = |direction| self.lost_on_link(direction, labels);
         self.passes_endpoints([record.client, record.server])
+            && self.passes_isn(record)
+            && (!self.only_legs || record.nat.is_some())
             && (saw(&self.tap, &record.c2s.taps) || saw(&self.tap, &record.s2c.taps))
             && saw(&self.c2s_tap, &record.c2s.taps)
             && saw(&self.s2c_tap, &record.s2c.taps)
@@ -153,6 +161,11 @@ impl RecordFilter {
             && self.path.is_none_or(|path| path == record.path)
             && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
             && self.passes_marks(record)
+    }
+
+    pub(crate) fn passes_isn(&self, record: &Record) -> bool {
+        self.client_isns.is_empty()
+            || record.client_isn.is_some_and(|isn| self.client_isns.binary_search(&isn).is_ok())
     }
 
     /// Judges only by whether and how the record is partial.
@@ -179,7 +192,7 @@ impl RecordFilter {
 
     /// What the columns of every record that passes must hold. They spare decoding, and [`RecordFilter::passes`] decides.
     /// Those that are cheap to test come first. The columns lack the marks of `late` gaps.
-    fn conditions(&self, late: &LateGaps) -> Vec<Condition> {
+    fn conditions(&self, late: &LateGaps, isns: &NumberSet) -> Vec<Condition> {
         let mut all = Vec::new();
         let mut require = |columns: &[&str], test| all.push(Condition::new(columns, test));
         let word = |word: &str| CellTest::Among(vec![word.to_owned()]);
@@ -194,6 +207,9 @@ impl RecordFilter {
                 &["handshake"],
                 CellTest::Among(wanted.map(|handshake| handshake.as_str().into()).collect()),
             );
+        }
+        if self.only_legs {
+            require(&["leg"], CellTest::Among(Leg::ALL.iter().map(|leg| leg.as_str().into()).collect()));
         }
         if let Some(path) = self.path {
             require(&["path"], word(path.as_str()));
@@ -215,6 +231,9 @@ impl RecordFilter {
         if let Some(to) = self.time.to {
             let column = if self.active { "first_seen" } else { "last_seen" };
             require(&[column], CellTest::Between(0..=signed(to)));
+        }
+        if !self.client_isns.is_empty() {
+            require(&["client_isn"], CellTest::OneOf(isns.clone()));
         }
         for port in self.endpoints.iter().map(SocketAddr::port).chain(self.port).map(i64::from) {
             require(&["client_port", "server_port"], CellTest::Between(port..=port));
@@ -313,11 +332,12 @@ fn search_with(
     late: LateGaps,
 ) -> impl Stream<Item = Result<FoundRecords, SinkError>> {
     let walk = RecordWalk::new(sink, filter.last_seen(Micros::MAX).minutes(), order);
+    let isns = NumberSet::new(filter.client_isns.iter().map(|&isn| isn.into()).collect());
     let filter = Arc::new(filter);
     let of_files = filter.clone();
     let open = move |file: RecordPath| {
         let late = late.within(&file.minutes);
-        let (source, path, conditions) = (sink.clone(), file.path.clone(), of_files.conditions(&late));
+        let (source, path, conditions) = (sink.clone(), file.path.clone(), of_files.conditions(&late, &isns));
         let parts = off_thread(move || {
             let records = Arc::new(source.record_file_in_parts(&path)?);
             let candidates = records.candidates(&conditions)?.into_iter();

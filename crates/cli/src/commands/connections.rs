@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use crosstap_connections::{ShardFinder, Survey, Surveyor};
 use crosstap_net::{AdminClient, Identity};
-use crosstap_report::{JoinedConnection, RecordFilter};
+use crosstap_report::RecordFilter;
 use crosstap_sink::Sink;
 
 use crate::arguments::ConfigFile;
@@ -34,8 +34,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .await?;
     let mut rows = args.listing.start(RowKind { is_joined: true, is_held: true })?;
     if limit > 0 {
-        let each = |found: JoinedConnection| rows.print(&found.record, Some(found.pieces), found.labels);
-        doubts.extend(pieces.join(&sink, &args.filter, each).await);
+        doubts.extend(pieces.join(&sink, &args.filter, |found| rows.print_joined(found)).await);
     }
     let printed = rows.finish()?;
     if has_more && printed < limit {

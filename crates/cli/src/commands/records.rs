@@ -9,9 +9,7 @@ use crosstap_connections::ShardFinder;
 use crosstap_export::{Labels, Problem};
 use crosstap_output::{TableAddress, TableSearch};
 use crosstap_record::Record;
-use crosstap_report::{
-    JoinLimits, JoinedConnection, RecordFilter, RecordStore, find_connections, find_records, pause_notes,
-};
+use crosstap_report::{JoinLimits, RecordFilter, RecordStore, find_connections, find_records, pause_notes};
 use crosstap_sink::{Sink, WalkOrder};
 use futures::{StreamExt, TryStreamExt};
 
@@ -82,11 +80,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Vec::new()
     } else if args.joined {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
-        let each = |found: JoinedConnection| rows.print(&found.record, Some(found.pieces), found.labels);
-        find_connections(store, args.filter.clone(), limits, each).await?
+        find_connections(store, args.filter.clone(), limits, |found| rows.print_joined(found)).await?
     } else {
-        each_record(&place, args.filter.clone(), limit, |record, labels| rows.print(record, None, labels))
-            .await?
+        each_record(&place, args.filter.clone(), limit, |record, labels| rows.print(record, labels)).await?
     };
     let printed = rows.finish()?;
     if printed < limit {

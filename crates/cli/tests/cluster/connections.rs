@@ -98,6 +98,30 @@ fn wait_for_rows(rig: &Rig, filter: &str, is_wanted: impl Fn(&[Value]) -> bool) 
 }
 
 #[test]
+fn either_address_finds_an_open_connection_through_a_nat_as_one_row() {
+    let nat = crosstap_config::Nat {
+        name: "cgn".into(),
+        inside: vec!["10.0.0.0/32".parse().unwrap()],
+        pool: vec!["10.0.0.1/32".parse().unwrap()],
+        inside_taps: vec!["a".into()],
+        outside_taps: vec!["a".into()],
+        ..Default::default()
+    };
+    let [batch, commit_interval] = [250, 500].map(Duration::from_millis);
+    let settings = crosstap_config::Config { batch, commit_interval, nats: vec![nat], ..Default::default() };
+    let rig = Rig::with_settings(3, &["a"], settings);
+    // All have the same sequence numbers, and the third passes no NAT.
+    let (_tap, _clients) = Clients::start(&rig, 3);
+    wait_for_rows(&rig, "", |rows| rows.len() == 2 && rows.iter().all(|row| row["c2s_bytes"] == 100));
+    for filter in ["--address 10.0.0.0", "--endpoint 10.0.0.1:5000"] {
+        let rows = wait_for_rows(&rig, filter, |_| true);
+        let found =
+            rows.iter().map(|row| json!([row["client_ip"], row["public_ip"], row["nat"], row["ending"]]));
+        assert_eq!(Value::from_iter(found), json!([["10.0.0.0", "10.0.0.1", "cgn", "open"]]), "{filter}");
+    }
+}
+
+#[test]
 fn open_connections_are_found_by_the_filters_of_records_and_shards_that_are_down_are_named() {
     let mut rig = Rig::start(3, &["a"], Duration::from_secs(18));
     let (_tap, clients) = Clients::start(&rig, 40);

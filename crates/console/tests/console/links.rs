@@ -158,8 +158,12 @@ async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shard
     record.client = "192.0.2.77:1000".parse().unwrap();
     (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(9000));
     let taps = vec!["east".to_owned(), "west".to_owned()];
-    let shards =
-        vec![ShardAnswer { shard: ShardId(0), position: CaptureTime::from_micros(1), records: vec![record] }];
+    let shards = vec![ShardAnswer {
+        shard: ShardId(0),
+        position: CaptureTime::from_micros(1),
+        records: vec![record],
+        nats: vec![],
+    }];
     let answer = NodeAnswer { taps, shards, ..NodeAnswer::default() };
     let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
@@ -193,7 +197,12 @@ async fn a_links_page_does_not_give_a_long_connections_loss_as_that_of_the_range
     (record.first_seen, record.last_seen) = (at("10:00:10"), at("10:09:40"));
     record.client = "192.0.2.77:1000".parse().unwrap();
     (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(249));
-    let shards = vec![ShardAnswer { shard: ShardId(0), position: at("10:09:42"), records: vec![record] }];
+    let shards = vec![ShardAnswer {
+        shard: ShardId(0),
+        position: at("10:09:42"),
+        records: vec![record],
+        nats: vec![],
+    }];
     let answer = NodeAnswer { taps: vec!["east".into(), "west".into()], shards, ..NodeAnswer::default() };
     let ask = move || std::future::ready(Ok(Survey::of(1, vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;

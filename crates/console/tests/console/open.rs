@@ -30,8 +30,12 @@ async fn start() -> (Server, Answers) {
 }
 
 fn answer(shard: u16, records: Vec<Record>) -> Result<NodeAnswer, String> {
-    let shards =
-        vec![ShardAnswer { shard: ShardId(shard), position: CaptureTime::from_secs(1_800_000_600), records }];
+    let shards = vec![ShardAnswer {
+        shard: ShardId(shard),
+        position: CaptureTime::from_secs(1_800_000_600),
+        records,
+        nats: vec![],
+    }];
     let taps = (0..140).map(|tap| if tap == 0 { MARKUP_TAP.into() } else { format!("tap{tap}") }).collect();
     Ok(NodeAnswer { taps, shards, ..NodeAnswer::default() })
 }

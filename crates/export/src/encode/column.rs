@@ -26,7 +26,6 @@ pub const VARYING: i64 = i64::MIN + 1;
 pub struct ColumnChunk {
     pub metadata: ColumnChunkMetaData,
     pub offset_index: OffsetIndexMetaData,
-    /// Only columns of addresses have a Bloom filter.
     pub bloom_filter: Option<Sbbf>,
 }
 
@@ -66,6 +65,8 @@ pub struct ColumnBuilder {
     addresses: Vec<IpAddr>,
     dictionary: Dictionary,
     bloom_filter: FilterBuilder,
+    /// Whether its numbers go into the Bloom filter. Addresses always do.
+    is_sought: bool,
     /// Each with its number of rows.
     pages: Vec<(CompressedPage, usize)>,
     bounds: Option<(i64, i64)>,
@@ -74,7 +75,7 @@ pub struct ColumnBuilder {
 }
 
 impl ColumnBuilder {
-    pub fn new(kind: ColumnKind) -> ColumnBuilder {
+    pub fn new(kind: ColumnKind, is_sought: bool) -> ColumnBuilder {
         ColumnBuilder {
             kind,
             repeated: NULL,
@@ -84,6 +85,7 @@ impl ColumnBuilder {
             addresses: Vec::new(),
             dictionary: Dictionary::default(),
             bloom_filter: FilterBuilder::default(),
+            is_sought,
             pages: Vec::new(),
             bounds: None,
             nulls: 0,
@@ -184,6 +186,7 @@ impl ColumnBuilder {
             ColumnKind::Number | ColumnKind::Time => {
                 if present > 0 {
                     self.widen_bounds(cell, cell);
+                    self.bloom_filter.add_numbers(&[cell][..self.is_sought.into()]);
                 }
                 bits::constant_deltas(&mut body, if present > 0 { cell } else { 0 }, present);
             }
@@ -233,6 +236,9 @@ impl ColumnBuilder {
                     let (least, most) =
                         self.cells.iter().fold((i64::MAX, 0), |(a, b), &time| (a.min(time), b.max(time)));
                     self.widen_bounds(least, most);
+                }
+                if self.is_sought {
+                    self.bloom_filter.add_numbers(&self.cells);
                 }
                 bits::deltas(body, &self.cells);
             }

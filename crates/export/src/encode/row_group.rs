@@ -43,8 +43,11 @@ pub struct RowGroupBuilder {
 }
 
 impl RowGroupBuilder {
-    pub fn new() -> Box<RowGroupBuilder> {
-        let columns = std::array::from_fn(|index| ColumnBuilder::new(COLUMNS[index].kind));
+    pub fn new(labels: &Labels) -> Box<RowGroupBuilder> {
+        // Readers find a NAT's other leg by the client's ISN.
+        let columns = std::array::from_fn(|index| {
+            ColumnBuilder::new(COLUMNS[index].kind, labels.has_nats() && COLUMNS[index].name == "client_isn")
+        });
         Box::new(RowGroupBuilder {
             rows: 0,
             repeated: [NULL; COLUMN_COUNT],

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -29,19 +30,32 @@ pub enum CellTest {
     Between(RangeInclusive<i64>),
     /// The word, or any of the list's, is one of these.
     Among(Vec<String>),
+    OneOf(NumberSet),
 }
 
+pub type NumberSet = Arc<foldhash::HashSet<i64>>;
+
+/// A Bloom filter wrongly admits one of more values than this in most row groups.
+const MOST_BLOOM_VALUES: usize = 256;
+
 impl Condition {
-    /// The columns must be ones that every version has, and of a kind that suits the test.
+    /// The columns must be of a kind that suits the test.
     pub fn new(columns: &[&str], test: CellTest) -> Condition {
         let index = |name: &&str| COLUMNS.iter().position(|own| own.name == *name).expect("it is a column");
         Condition { columns: columns.iter().map(index).collect(), test }
     }
 
-    /// The only address that passes, which a Bloom filter can be asked for.
-    pub(super) fn address(&self) -> Option<AddressText> {
-        let CellTest::Within(prefix) = self.test else { return None };
-        (prefix.prefix_len() == prefix.max_prefix_len()).then(|| AddressText::of(prefix.addr()))
+    /// The few values that pass, as a Bloom filter is asked for them.
+    pub(super) fn values(&self) -> Option<Vec<Vec<u8>>> {
+        match &self.test {
+            CellTest::Within(prefix) if prefix.prefix_len() == prefix.max_prefix_len() => {
+                Some(vec![AddressText::of(prefix.addr()).as_bytes().into()])
+            }
+            CellTest::OneOf(numbers) if numbers.len() <= MOST_BLOOM_VALUES => {
+                Some(numbers.iter().map(|number| number.to_le_bytes().into()).collect())
+            }
+            _ => None,
+        }
     }
 
     /// Whether all of the chunk's rows pass or none does, if its statistics show either.
@@ -79,6 +93,9 @@ impl Condition {
             }
             (CellTest::Between(range), ColumnKind::Flag | ColumnKind::Number | ColumnKind::Time) => {
                 marker.mark(|cells, row| cells.scalar(row).is_some_and(|cell| range.contains(&cell)))
+            }
+            (CellTest::OneOf(numbers), ColumnKind::Number) => {
+                marker.mark(|cells, row| cells.scalar(row).is_some_and(|cell| numbers.contains(&cell)))
             }
             (
                 CellTest::Among(words),

@@ -16,7 +16,7 @@ use crosstap_record::{Record, Taps};
 use parquet::file::metadata::ColumnChunkMetaData;
 
 use self::column::{ColumnReader, bad_value};
-pub use self::condition::{CellTest, Condition};
+pub use self::condition::{CellTest, Condition, NumberSet};
 pub use self::fetch::FileBytes;
 use self::fetch::HeldPages;
 use crate::address_text::parse_address;
@@ -123,9 +123,10 @@ impl RecordFile {
         crosstap_host::panic::contain(search).map_err(FormatError::Damaged)?
     }
 
-    /// Drops the columns in which no row passes. Returns false if every row does.
+    /// Drops the columns in which no row passes, as in those that the file lacks. Returns false if every row does.
     fn apply_statistics(&self, row_group: usize, condition: &mut Condition) -> bool {
         let mut columns = std::mem::take(&mut condition.columns);
+        columns.retain(|&column| column < self.footer.columns());
         let verdict = |&column: &usize| condition.verdict(self.chunk(row_group, column));
         let all_pass = columns.iter().any(|column| verdict(column) == Some(true));
         columns.retain(|column| verdict(column).is_none());
@@ -133,24 +134,28 @@ impl RecordFile {
         !all_pass
     }
 
-    /// Drops the columns that lack the address sought. The blocks of all filters are fetched at once.
+    /// Drops the columns that lack all values sought. The blocks of all filters are fetched at once.
     fn apply_bloom_filters(&self, sectors: Sectors, candidates: &mut [Candidate]) -> Result<(), FormatError> {
         let mut questions = Vec::new();
         for Candidate { row_group, conditions } in candidates {
             for condition in conditions {
                 questions
-                    .extend(condition.address().map(|address| (*row_group, address, &mut condition.columns)));
+                    .extend(condition.values().map(|values| (*row_group, values, &mut condition.columns)));
             }
         }
-        let block = |row_group, column, address: &_| bloom::block_of(self.chunk(row_group, column), address);
-        let blocks = questions.iter().flat_map(|(row_group, address, columns)| {
-            columns.iter().filter_map(|&column| block(*row_group, column, address))
+        let block = |row_group, column, value: &[u8]| bloom::block_of(self.chunk(row_group, column), value);
+        let blocks = questions.iter().flat_map(|(row_group, values, columns)| {
+            let of_value =
+                move |value| columns.iter().filter_map(move |&column| block(*row_group, column, value));
+            values.iter().map(Vec::as_slice).flat_map(of_value)
         });
         let fetched = self.fetch_checked(sectors, &Vec::from_iter(blocks))?;
-        for (row_group, address, columns) in questions {
+        for (row_group, values, columns) in questions {
             columns.retain(|&column| {
-                block(row_group, column, &address)
-                    .is_none_or(|block| bloom::may_hold(&fetched.get(&block), &address))
+                values.iter().any(|value| {
+                    block(row_group, column, value)
+                        .is_none_or(|block| bloom::may_hold(&fetched.get(&block), value))
+                })
             });
         }
         Ok(())

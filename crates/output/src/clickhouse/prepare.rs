@@ -103,5 +103,10 @@ async fn update(client: &Client, table: &str, found: &Definition, needs: &Needs)
              with the same --pseudonym-key and --subscribers as now, or like now without, run: {sql}"
         )));
     }
-    client.query_raw(&sql).execute().await
+    match client.query_raw(&sql).execute().await {
+        Err(error) if is_denied(&error) => Err(Error::SchemaMismatch(format!(
+            "the table lacks columns of this release, and this user may not add them. Let an administrator run: {sql}"
+        ))),
+        outcome => outcome,
+    }
 }

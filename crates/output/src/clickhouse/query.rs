@@ -1,6 +1,7 @@
 //! The SQL that finds rows. Addresses, numbers and words are printed from their types, and free text as hexadecimal
 //! digits, so nothing that a user types can become SQL.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
@@ -14,8 +15,9 @@ use ipnet::IpNet;
 
 use super::definition::Definition;
 use super::replicas::SERVER_ID;
-use super::schema::{BATCH, DAY, IP_VERSION};
-use crate::as_ipv6;
+use super::schema::{BATCH, DAY, IP_VERSION, sent_type};
+use crate::pseudonyms::Standing;
+use crate::{Pseudonyms, as_ipv6};
 
 /// A row's place in the whole table.
 const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
@@ -110,32 +112,52 @@ fn second(second: u64) -> String {
     time(CaptureTime::from_secs(second))
 }
 
-/// Gives the numbers of the rows whose server is the filter's narrowest address, from the projection alone. It leaves
-/// out the parts of the table that lie outside the time range.
-pub fn server_rows(table: &str, filter: &RecordFilter) -> Option<String> {
-    let server = within("server", wanted_ends(filter).first()?.0);
+/// What a search of one table needs to know of it.
+#[derive(Clone, Copy)]
+pub struct Searched<'a> {
+    pub table: &'a str,
+    /// Its columns, if they are known. A table lacks the newest until a shipper of this release has reached it.
+    pub columns: Option<&'a [String]>,
+    /// With these, filters have real addresses.
+    pub pseudonyms: Option<&'a Pseudonyms>,
+}
+
+/// Gives the numbers of the rows whose server may be the filter's narrowest address, from the projection alone. It
+/// leaves out the parts of the table that lie outside the time range.
+pub fn server_rows(searched: Searched, filter: &RecordFilter) -> Option<String> {
+    let prefix = wanted_ends(filter).first()?.0;
+    let forms = BTreeSet::from(Standing::ALL.map(|standing| searched.form(prefix, standing)));
+    let servers = Vec::from_iter(forms.into_iter().map(|prefix| within("server", prefix)));
     let time = other_conditions(
         &RecordFilter { time: filter.time, active: filter.active, ..Default::default() },
         &LateGaps::default(),
     );
-    Some(format!("SELECT {ROW_NUMBER} FROM {table} WHERE {server} AND indexHint({})", all(time)))
+    let (table, server) = (searched.table, servers.join(" OR "));
+    Some(format!("SELECT {ROW_NUMBER} FROM {table} WHERE ({server}) AND indexHint({})", all(time)))
 }
 
 /// Gives the rows that [`RecordFilter::passes`], each as its IP version and the record's columns.
 ///
 /// Without the query for its [`server_rows`], ClickHouse steps through every granule to find those.
 pub fn select(
-    table: &str,
+    searched: Searched,
     (filter, late): (&RecordFilter, &LateGaps),
     server_rows: Option<&str>,
     order: Option<WalkOrder>,
     limit: Option<usize>,
 ) -> String {
-    let columns = COLUMNS.iter().fold(IP_VERSION.0.to_owned(), |list, column| list + ", " + &column.name);
-    let mut sql = format!("SELECT {columns} FROM {table} WHERE {}", all(other_conditions(filter, late)));
+    let columns = COLUMNS.iter().fold(IP_VERSION.0.to_owned(), |list, column| {
+        match searched.columns.is_none_or(|present| present.contains(&column.name)) {
+            true => format!("{list}, {}", column.name),
+            false => format!("{list}, NULL::{} AS {}", sent_type(column), column.name),
+        }
+    });
+    let mut sql =
+        format!("SELECT {columns} FROM {} WHERE {}", searched.table, all(other_conditions(filter, late)));
     if names_an_address(filter) {
         // With an OR between the two ends, ClickHouse could use neither's index.
-        let (as_client, as_server) = (ends(filter, ["client", "server"]), ends(filter, ["server", "client"]));
+        let [as_client, as_server] =
+            [["client", "server"], ["server", "client"]].map(|roles| searched.ends(filter, roles));
         let is_listed = all(Vec::from_iter(server_rows.map(|rows| format!("{ROW_NUMBER} IN ({rows})"))));
         sql = format!(
             "SELECT * FROM ({sql} AND {as_client} \
@@ -163,19 +185,44 @@ fn wanted_ends(filter: &RecordFilter) -> Vec<(IpNet, Option<u16>)> {
     ends
 }
 
-/// The narrowest address holds the end in the first role, and any other the end in the second.
-fn ends(filter: &RecordFilter, roles: [&str; 2]) -> String {
-    let mut conditions = Vec::new();
-    for ((prefix, port), role) in wanted_ends(filter).into_iter().zip(roles) {
-        conditions.push(within(role, prefix));
-        // IPv4 is stored within IPv6, but no IPv6 prefix is to find it.
-        let all_of_ipv4 = IpNet::V4(Default::default());
-        if prefix.contains(&IpAddr::V6(as_ipv6(all_of_ipv4.network()))) {
-            conditions.push(format!("NOT ({})", within(role, all_of_ipv4)));
+impl Searched<'_> {
+    /// The narrowest address holds the end in the first role, and any other the end in the second.
+    fn ends(self, filter: &RecordFilter, roles: [&str; 2]) -> String {
+        let mut conditions = Vec::new();
+        for ((prefix, port), role) in wanted_ends(filter).into_iter().zip(roles) {
+            let forms = Standing::ALL.map(|standing| holds(role, self.form(prefix, standing)));
+            if forms.iter().all(|form| *form == forms[0]) {
+                conditions.push(forms[0].clone());
+            } else {
+                let standing = format!(
+                    "multiIf(coalesce(nat_end, '') = '{role}', {}, coalesce(leg, '') = 'inside', {}, {})",
+                    Standing::Translated as u8,
+                    Standing::Beyond as u8,
+                    Standing::Plain as u8
+                );
+                let cases = forms
+                    .iter()
+                    .zip(Standing::ALL)
+                    .map(|(form, own)| format!("{form} AND {standing} = {}", own as u8));
+                conditions.push(format!("({})", Vec::from_iter(cases).join(" OR ")));
+            }
+            conditions.extend(port.map(|port| format!("{role}_port = {port}")));
         }
-        conditions.extend(port.map(|port| format!("{role}_port = {port}")));
+        all(conditions)
     }
-    all(conditions)
+
+    /// What the table has for the addresses in a prefix.
+    fn form(self, prefix: IpNet, standing: Standing) -> IpNet {
+        self.pseudonyms.map_or(prefix, |pseudonyms| pseudonyms.translate(prefix, standing))
+    }
+}
+
+fn holds(role: &str, prefix: IpNet) -> String {
+    // IPv4 is stored within IPv6, but no IPv6 prefix is to find it.
+    let all_of_ipv4 = IpNet::V4(Default::default());
+    let covers_ipv4 = prefix.contains(&IpAddr::V6(as_ipv6(all_of_ipv4.network())));
+    let not_ipv4 = covers_ipv4.then(|| format!("NOT ({})", within(role, all_of_ipv4)));
+    all([within(role, prefix)].into_iter().chain(not_ipv4).collect())
 }
 
 fn within(role: &str, prefix: IpNet) -> String {
@@ -201,6 +248,8 @@ fn other_conditions(filter: &RecordFilter, late: &LateGaps) -> Vec<String> {
         retransmitted,
         partial,
         partial_scope,
+        client_isns,
+        only_legs,
     } = filter;
     let either =
         |condition: &dyn Fn(&str) -> String| format!("({} OR {})", condition("c2s"), condition("s2c"));
@@ -236,6 +285,8 @@ fn other_conditions(filter: &RecordFilter, late: &LateGaps) -> Vec<String> {
             });
             format!("NOT (handshake = 'midstream' AND {has_only_retries})")
         }),
+        (!client_isns.is_empty()).then(|| format!("client_isn IN {client_isns:?}")),
+        only_legs.then(|| "leg IS NOT NULL".into()),
         path.map(|path| format!("path = '{}'", path.as_str())),
         link.as_ref().map(|link| either(&|side| lost_on(side, link))),
         retransmitted.then(|| either(&|side| format!("{side}_retransmissions > 0"))),

@@ -13,6 +13,8 @@ pub const BLOCKS: &str = "by_batch";
 /// Says whether the table holds real addresses, or which pseudonyms. It is a constant, and takes no room. Unlike a
 /// comment, a column can be added on the condition that nobody else has.
 pub const ADDRESSES: &str = "addresses";
+/// Finds a NAT's other leg. A subscriber's look-up asks it for many numbers at once, so it must seldom err.
+const BY_ISN: &str = "by_isn client_isn TYPE bloom_filter(0.001) GRANULARITY 1";
 /// The table's setting for how many inserts' tokens it remembers.
 pub const TOKEN_WINDOW: (&str, u32) = ("non_replicated_deduplication_window", 10_000);
 
@@ -58,7 +60,8 @@ pub fn create_table(table: &str, addresses: &str) -> String {
     let ((window, tokens), blocks) = (TOKEN_WINDOW, blocks_projection());
     format!(
         "CREATE TABLE IF NOT EXISTS {table} (
-{columns}    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip),
+{columns}    INDEX {BY_ISN},
+    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip),
     PROJECTION {blocks}
 ) ENGINE = MergeTree PARTITION BY {DAY} ORDER BY (client_ip, last_seen)
 SETTINGS index_granularity = 1024, min_compress_block_size = 16384, min_rows_for_wide_part = 32000000,
@@ -82,7 +85,11 @@ fn blocks_projection() -> String {
 /// Brings a table of an earlier release up to date. `None` if it lacks nothing.
 pub fn add_columns(table: &str, present: &[String], addresses: &str) -> Option<String> {
     let lacked = definitions(addresses).filter(|(name, _)| !present.iter().any(|own| own == name));
-    let additions: Vec<_> =
+    let mut additions: Vec<_> =
         lacked.map(|(_, definition)| format!("ADD COLUMN IF NOT EXISTS {definition}")).collect();
+    // The rows so far are no legs, so they need not be indexed.
+    additions.extend(
+        (!present.iter().any(|own| own == "leg")).then(|| format!("ADD INDEX IF NOT EXISTS {BY_ISN}")),
+    );
     (!additions.is_empty()).then(|| format!("ALTER TABLE {table} {}", additions.join(", ")))
 }

@@ -21,6 +21,8 @@ use crate::{Destination, Pseudonyms, pseudonyms};
 
 /// A server with more rows has some in most granules, so that a list of them would only take memory.
 const MOST_LISTED_ROWS: u64 = 1_000_000;
+/// So many fit twice into the 256 KiB that a server allows a query by default.
+const MOST_ISNS: usize = 8000;
 const WITHOUT_KEY: &str = "The table holds pseudonyms, and the address was taken for one. To find a subscriber by its \
     real address, give the shipper's --pseudonym-key and --subscribers.";
 
@@ -59,13 +61,10 @@ impl TableSearch {
 
     fn select(
         &self,
-        mut filter: RecordFilter,
+        filter: RecordFilter,
         order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
-        if let Some(pseudonyms) = &self.pseudonyms {
-            pseudonyms.translate(&mut filter);
-        }
         let read = |(answer, late, filter): (BytesCursor, LateGaps, RecordFilter)| {
             let chunks =
                 stream::try_unfold((answer, RowReader::default()), |(mut answer, mut rows)| async move {
@@ -138,15 +137,16 @@ impl TableSearch {
     ) -> clickhouse::error::Result<(BytesCursor, LateGaps)> {
         let profile = Profile::read(&self.client).await?;
         let client = profile.for_searching(&self.client);
-        if self.pseudonyms.is_some()
-            && let Some(definition) = Definition::read(&client, &self.table).await?
-        {
+        let definition = Definition::read(&client, &self.table).await?;
+        if let Some(definition) = definition.as_ref().filter(|_| self.pseudonyms.is_some()) {
             let addresses = pseudonyms::word_for(self.pseudonyms.as_ref());
             definition.check_addresses(&addresses, "Give the same as its shipper")?;
         }
         let table = self.table.in_sql();
+        let columns = definition.as_ref().map(|definition| &definition.columns[..]);
+        let searched = query::Searched { table: &table, columns, pseudonyms: self.pseudonyms.as_ref() };
         // A merge gives rows other numbers, so all of a query that lists them must see the same parts.
-        let mut server_rows = query::server_rows(&table, filter).filter(|_| profile.has_one_snapshot());
+        let mut server_rows = query::server_rows(searched, filter).filter(|_| profile.has_one_snapshot());
         if let Some(rows) = &server_rows {
             let count = client.query_raw(&format!("SELECT count() FROM ({rows} LIMIT {MOST_LISTED_ROWS})"));
             if count.fetch_one::<u64>().await? == MOST_LISTED_ROWS {
@@ -157,7 +157,7 @@ impl TableSearch {
         // The server cannot count the rows that pass once they are marked.
         let limit =
             limit.filter(|_| late.0.is_empty() || !(filter.partial || filter.partial_scope.is_some()));
-        let sql = query::select(&table, (filter, &late), server_rows.as_deref(), order, limit);
+        let sql = query::select(searched, (filter, &late), server_rows.as_deref(), order, limit);
         Ok((client.query_raw(&sql).fetch_bytes("RowBinary")?, late))
     }
 }
@@ -171,7 +171,13 @@ impl RecordStore for TableSearch {
     }
 
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
-        self.select(filter, None, None)
+        if filter.client_isns.len() <= MOST_ISNS {
+            return self.select(filter, None, None);
+        }
+        let (all, others) = (filter.client_isns, RecordFilter { client_isns: Vec::new(), ..filter });
+        let parts =
+            all.chunks(MOST_ISNS).map(|isns| RecordFilter { client_isns: isns.into(), ..others.clone() });
+        stream::iter(Vec::from_iter(parts)).flat_map(|part| self.select(part, None, None)).boxed()
     }
 
     /// Only its verdict shows that.

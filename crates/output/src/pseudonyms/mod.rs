@@ -5,13 +5,12 @@
 
 mod cipher;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr};
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::hmac;
 use cipher::{Cipher, CipherKey};
-use crosstap_record::Record;
-use crosstap_report::RecordFilter;
+use crosstap_record::{End, Leg, NAT64_LENGTHS, Record, embedded_ipv4};
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 /// With so many, one key in 32,768 leaves all addresses of a prefix as they are. With one fewer, one in 128 does.
@@ -20,6 +19,21 @@ const FEWEST_HIDDEN_BITS: u8 = 4;
 /// The word by which cursors and targets tell these pseudonyms from others, and from real addresses.
 pub(crate) fn word_for(pseudonyms: Option<&Pseudonyms>) -> String {
     pseudonyms.map_or("real".into(), |pseudonyms| format!("pseudonyms-{}", pseudonyms.fingerprint))
+}
+
+/// What an address is to a NAT.
+#[derive(Clone, Copy)]
+pub(crate) enum Standing {
+    Plain,
+    /// A subscriber's or the pool's. It always has a pseudonym, since sequence numbers link the two legs, and the pool's
+    /// address and port name a subscriber.
+    Translated,
+    /// The other end of an inside leg. Under NAT64 it ends with an IPv4 address, whose pseudonym the outside leg has.
+    Beyond,
+}
+
+impl Standing {
+    pub const ALL: [Standing; 3] = [Standing::Plain, Standing::Translated, Standing::Beyond];
 }
 
 pub struct Pseudonyms {
@@ -67,28 +81,60 @@ impl Pseudonyms {
 
     /// Targets see a record only after this, so all that they derive from its addresses comes from the pseudonyms.
     pub(crate) fn hide(&self, record: &mut Record) {
-        self.hide_endpoint(&mut record.client);
-        self.hide_endpoint(&mut record.server);
-    }
-
-    /// Makes a filter of real addresses find their pseudonyms.
-    pub(crate) fn translate(&self, filter: &mut RecordFilter) {
-        filter.endpoints.iter_mut().for_each(|endpoint| self.hide_endpoint(endpoint));
-        for prefix in &mut filter.addresses {
-            *prefix = IpNet::new_assert(self.of(prefix.network()), prefix.prefix_len()).trunc();
+        for (endpoint, end) in [(&mut record.client, End::Client), (&mut record.server, End::Server)] {
+            let standing = match record.nat {
+                Some(own) if own.end == end => Standing::Translated,
+                Some(own) if own.leg == Leg::Inside => Standing::Beyond,
+                _ => Standing::Plain,
+            };
+            endpoint.set_ip(self.in_standing(endpoint.ip(), standing));
         }
     }
 
-    fn hide_endpoint(&self, endpoint: &mut SocketAddr) {
-        endpoint.set_ip(self.of(endpoint.ip()));
+    /// The prefix of the pseudonyms that the addresses in `prefix` have.
+    pub(crate) fn translate(&self, prefix: IpNet, standing: Standing) -> IpNet {
+        IpNet::new_assert(self.in_standing(prefix.network(), standing), prefix.prefix_len()).trunc()
+    }
+
+    fn in_standing(&self, address: IpAddr, standing: Standing) -> IpAddr {
+        match (standing, address.to_canonical()) {
+            (Standing::Translated, plain) => self.within(self.around(plain), address),
+            (Standing::Beyond, IpAddr::V6(own)) => {
+                let embedded = crate::as_ipv6(self.of(embedded_ipv4(own, NAT64_LENGTHS[0]).into()));
+                let last_32_bits = Ipv6Addr::from_bits(u32::MAX.into());
+                (crate::as_ipv6(self.of(address)) & !last_32_bits | embedded & last_32_bits).into()
+            }
+            _ => self.of(address),
+        }
+    }
+
+    fn of(&self, address: IpAddr) -> IpAddr {
+        let plain = address.to_canonical();
+        let [before, _] = self.neighbours(plain);
+        before
+            .filter(|prefix| prefix.contains(&plain))
+            .map_or(address, |&prefix| self.within(prefix, address))
+    }
+
+    /// The last subscribers' prefix that begins at or before the address, and the next.
+    fn neighbours(&self, plain: IpAddr) -> [Option<&IpNet>; 2] {
+        let (before, after) =
+            self.subscribers.split_at(self.subscribers.partition_point(|own| own.addr() <= plain));
+        [before.last(), after.first()]
+    }
+
+    /// The subscribers' prefix that has the address, or else the widest prefix around it that has none of them.
+    fn around(&self, plain: IpAddr) -> IpNet {
+        let neighbours = || self.neighbours(plain).into_iter().flatten();
+        let mut prefixes = (0..).map_while(|length| IpNet::new(plain, length).ok());
+        let is_free = |prefix: &IpNet| !neighbours().any(|own| prefix.contains(&own.addr()));
+        let own = neighbours().find(|own| own.contains(&plain)).copied();
+        own.or_else(|| prefixes.find(is_free)).unwrap_or(plain.into()).trunc()
     }
 
     /// An IPv4 address that is mapped into IPv6 gets its IPv4 pseudonym, mapped likewise.
-    fn of(&self, address: IpAddr) -> IpAddr {
-        let plain = address.to_canonical();
-        let before = &self.subscribers[..self.subscribers.partition_point(|prefix| prefix.addr() <= plain)];
-        let Some(prefix) = before.last().filter(|prefix| prefix.contains(&plain)) else { return address };
-        let encrypted = self.cipher.encrypt(plain);
+    fn within(&self, prefix: IpNet, address: IpAddr) -> IpAddr {
+        let encrypted = self.cipher.encrypt(address.to_canonical());
         let pseudonym = crate::as_ipv6(prefix.addr()) | (encrypted & crate::as_ipv6(prefix.hostmask()));
         if address.is_ipv4() { pseudonym.to_canonical() } else { pseudonym.into() }
     }

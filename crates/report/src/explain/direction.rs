@@ -7,6 +7,8 @@ use crosstap_timing::Micros;
 use super::tap_names;
 use super::units::{bytes, counted, number, rate};
 
+pub const NO_LOSS: &str = "No loss seen.";
+
 /// A transfer is long from this many round trips on. In a shorter one, the handshake and slow start set the pace.
 const LEAST_ROUND_TRIPS: f64 = 20.0;
 /// A window that is open has room for about a segment (RFC 9293, section 3.8.6.2.2).
@@ -88,7 +90,7 @@ impl DirectionView<'_> {
                 bytes(unshown.into())
             ),
             (_, Some(count @ 1..)) => format!("Loss cannot be told for {}.", counted(count, "segment")),
-            _ if self.record.ending == Ending::Fin => "No loss seen.".into(),
+            _ if self.record.ending == Ending::Fin => NO_LOSS.into(),
             _ => format!(
                 "No loss up to the last packet seen. Whether later ones were lost before {first} cannot be told without an \
                  orderly close."

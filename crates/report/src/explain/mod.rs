@@ -12,6 +12,7 @@ use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use self::direction::DirectionView;
 use self::units::{listed, time};
+use crate::Translation;
 use crate::text::Value;
 
 /// This many RTT samples suggest that the whole path was timed throughout.
@@ -49,6 +50,16 @@ impl Explanation {
             routes: [out.route(), back.route()],
             payload_bytes: out.data_bytes().saturating_add(back.data_bytes()),
         }
+    }
+
+    /// Adds what a joined row says of its NAT, after the first topic.
+    pub fn through(mut self, nat: Option<&Translation>, record: &Record, labels: &Labels) -> Explanation {
+        // Neither leg shows what the NAT lost.
+        if nat.is_some_and(|nat| nat.unpaired.is_none() && nat.lost.contains(&None)) {
+            self.topics.iter_mut().for_each(|(_, all)| all.retain(|sentence| sentence != direction::NO_LOSS));
+        }
+        self.topics.splice(1..1, nat.map(|nat| ("NAT", nat.sentences(record, labels))));
+        self
     }
 }
 

@@ -95,7 +95,7 @@ fn rtt_mean_us(pieces: &[Record]) -> Option<u32> {
     sum_us.checked_div(samples).map(|mean_us| mean_us as u32)
 }
 
-fn union<'a>(sets: impl Iterator<Item = &'a Taps>) -> Taps {
+pub fn union<'a>(sets: impl Iterator<Item = &'a Taps>) -> Taps {
     let mut taps: Taps = sets.flatten().copied().collect();
     taps.sort_unstable();
     taps.dedup();

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use crosstap_export::Labels;
-use crosstap_packet::TapId;
+use crosstap_export::columns::Vocabulary;
 use crosstap_record::Record;
 use crosstap_timing::CaptureTime;
 
@@ -25,9 +25,7 @@ pub struct Piece {
 impl Piece {
     pub fn new(record: Record, is_version_1: bool, version_1_reach: CaptureTime) -> Piece {
         let began = Some(began(&record)).filter(|&time| !is_version_1 && time >= version_1_reach);
-        let mut hasher = DefaultHasher::new();
-        endpoints(&record).hash(&mut hasher);
-        Piece { digest: hasher.finish(), record, is_version_1, began }
+        Piece { digest: digest(&record), record, is_version_1, began }
     }
 
     /// Whether the piece is sure to be its connection's first.
@@ -42,6 +40,30 @@ pub fn began(record: &Record) -> CaptureTime {
 
 pub fn endpoints(record: &Record) -> [SocketAddr; 2] {
     [record.client.min(record.server), record.client.max(record.server)]
+}
+
+/// The hash of a record's endpoints.
+pub fn digest(record: &Record) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    endpoints(record).hash(&mut hasher);
+    hasher.finish()
+}
+
+/// Gives the record's taps and NAT the ids that their names have in `to`. `None` if that has too many.
+pub fn relabel(record: &mut Record, from: &Labels, to: &mut Labels) -> Option<()> {
+    let Record { missing_taps, rtt_taps, c2s, s2c, nat, .. } = record;
+    let sets = [&mut *missing_taps, &mut c2s.taps, &mut s2c.taps].into_iter().flatten();
+    let pairs = [rtt_taps, &mut c2s.lost_between, &mut s2c.lost_between].into_iter().flatten();
+    for tap in sets.chain(pairs.flat_map(|(first, second)| [first, second])) {
+        *tap = Vocabulary::Tap.number(from.tap_name(*tap), to)?;
+    }
+    for taps in [missing_taps, &mut c2s.taps, &mut s2c.taps] {
+        taps.sort_unstable();
+    }
+    if let Some(leg) = nat {
+        leg.nat = Vocabulary::Nat.number(from.nat_name(leg.nat), to)?;
+    }
+    Some(())
 }
 
 /// A piece in a third of the memory.
@@ -91,15 +113,10 @@ impl HeldPieces {
             || halves::may_be_half(&piece.record)
     }
 
-    /// `tap_ids` gives the id in [`HeldPieces::labels`] for each id in the piece.
-    pub fn add(&mut self, mut piece: Piece, tap_ids: &[TapId]) {
-        let (record, id) = (&mut piece.record, |tap: TapId| tap_ids[usize::from(tap)]);
-        for taps in [&mut record.missing_taps, &mut record.c2s.taps, &mut record.s2c.taps] {
-            taps.iter_mut().for_each(|tap| *tap = id(*tap));
-        }
-        for pair in [&mut record.rtt_taps, &mut record.c2s.lost_between, &mut record.s2c.lost_between] {
-            *pair = pair.map(|(first, second)| (id(first), id(second)));
-        }
+    /// `labels` are the piece's own. `None` if there are too many names.
+    pub fn add(&mut self, mut piece: Piece, labels: &Labels) -> Option<()> {
+        let record = &mut piece.record;
+        relabel(record, labels, &mut self.labels)?;
         self.early.extend(halves::is_early(record).then_some(piece.digest));
         self.scratch.clear();
         postcard::to_io(&(&piece.record, piece.is_version_1, piece.began), &mut self.scratch)
@@ -107,6 +124,7 @@ impl HeldPieces {
         let began = piece.began.unwrap_or(CaptureTime::ZERO);
         self.families.insert((piece.digest, began));
         self.pieces.push(Packed { digest: piece.digest, began, bytes: self.scratch[..].into() });
+        Some(())
     }
 
     /// If over `most` pieces are held, narrows the share until about three quarters of that number are left.

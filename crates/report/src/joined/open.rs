@@ -1,29 +1,37 @@
-//! Joins the pieces that nodes still hold with the earlier ones in the sink.
+//! Joins the pieces that nodes still hold with the other ones in the sink.
 
 use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use crosstap_export::{Labels, Problem};
-use crosstap_packet::TapId;
 use crosstap_record::Record;
-use crosstap_sink::{FileKind, Sink, SinkError, audit};
+use crosstap_sink::{Sink, SinkError};
 use crosstap_timing::CaptureTime;
+use futures::future::{self, BoxFuture};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::timeout;
 
-use super::held::{HeldPieces, Piece, began, endpoints};
-use super::{Choice, JoinedConnection, JoinedOutput, PieceReader, halves};
-use crate::{RecordFilter, TimeRange};
+use super::held::{began, endpoints, relabel};
+use super::nat::Kin;
+use super::pieces::{Connections, PieceSearch, Reading};
+use super::{JoinLimits, JoinedConnection, JoinedOutput, halves, too_many_names};
+use crate::{FoundRecords, RecordFilter, RecordStore, TimeRange, Verdict};
 
-/// The search for earlier pieces gives up after this long.
+/// Each search of the sink gives up after this long.
 const JOIN_TIME: Duration = Duration::from_secs(10);
-/// The search also gives up once it has found this many pieces, which take about 200 MB.
-const MAX_EARLIER_PIECES: usize = 1_000_000;
+/// It also gives up once it has found this many pieces, which take about 200 MB.
+const MAX_PIECES: usize = 500_000;
+const TOO_MUCH: &str = "there is too much to read. An address or a port narrows the search";
 
 /// The latest piece of each of some open connections.
 #[derive(Default)]
 pub struct OpenPieces {
     pub records: Vec<Record>,
+    /// Those that pass [`RecordFilter::of_other_legs`] for the `records`.
+    pub other_legs: Vec<Record>,
     pub labels: Labels,
 }
 
@@ -33,86 +41,233 @@ impl OpenPieces {
     ///
     /// If the sink cannot be searched to the end, no piece is joined, so that `resumed_from` shows what each row lacks.
     pub async fn join(
-        self,
+        mut self,
         sink: &Sink,
         filter: &RecordFilter,
         each: impl FnMut(JoinedConnection) -> ControlFlow<()>,
     ) -> Vec<String> {
-        let OpenPieces { records, labels } = self;
+        self.records.retain(|record| filter.passes_endpoints([record.client, record.server]));
+        let limits = JoinLimits { held_pieces: MAX_PIECES, ..JoinLimits::default() };
         let (later, first): (Vec<_>, _) =
-            records.into_iter().partition(|record| record.resumed_from.is_some());
-        let tap_ids: Vec<_> = (0..labels.tap_count() as TapId).collect();
-        let mut held = HeldPieces::new(0..=u64::MAX);
-        held.labels = labels;
-        let problems = match timeout(JOIN_TIME, hold_earlier(sink, filter, &later, &mut held)).await {
-            Ok(Ok(Some(problems))) => Ok(problems),
-            Ok(Err(error)) => Err(error.to_string()),
-            Ok(Ok(None)) | Err(_) => {
-                Err("there is too much to read. An address or a port narrows the search".into())
-            }
+            self.records.iter().partition(|record| record.resumed_from.is_some());
+        let alone = |records: Vec<&Record>| Connections {
+            pieces: records.into_iter().map(|record| vec![record.clone()]).collect(),
+            labels: self.labels.clone(),
         };
-        let doubts = match problems {
-            Ok(problems) => problems.iter().map(Problem::to_string).collect(),
-            Err(cause) => {
-                drop(held.take_connections());
-                vec![format!(
-                    "connections with resumed_from are shown and filtered without their earlier pieces: {cause}"
-                )]
+        let mut doubts = Vec::new();
+        let resumed =
+            in_time(self.fold(&later, sink, filter, limits), &mut doubts).await.unwrap_or_else(|cause| {
+                doubts.push(format!(
+                "connections with resumed_from are shown and filtered without their earlier pieces: {cause}"
+            ));
+                alone(later)
+            });
+        let mut output = JoinedOutput::new(filter, limits, each);
+        for connections in [resumed, alone(first)] {
+            match output.offer(connections, sink) {
+                Ok(ControlFlow::Continue(())) => {}
+                Ok(ControlFlow::Break(())) => return doubts,
+                Err(error) => doubts.push(error.to_string()),
             }
+        }
+        if output.legs.is_empty() {
+            return doubts;
+        }
+        let JoinedOutput { legs, filter, .. } = &mut output;
+        let find_kin = async {
+            let sink = sink.pinned().await?;
+            let store = self.over(&sink);
+            let mut reading = Reading::begin(&store, limits).await?;
+            Ok(Some((legs.find_kin(filter, &mut reading).await?, reading.finish().await?)))
         };
-        let name = |record: &Record| (endpoints(record), record.first_seen);
-        let open: HashSet<_> = later.iter().map(name).collect();
-        later.into_iter().for_each(|record| held.add(Piece::new(record, false, CaptureTime::ZERO), &tap_ids));
-        let mut output = JoinedOutput::new(filter, each);
-        let joined =
-            held.take_connections().filter(|pieces| pieces.iter().any(|own| open.contains(&name(own))));
-        let mut connections = joined.chain(first.into_iter().map(|record| vec![record]));
-        _ = connections.try_for_each(|pieces| output.offer(&pieces, &held.labels));
+        let kin = in_time(find_kin, &mut doubts).await.unwrap_or_else(|cause| {
+            doubts.push(format!("a NAT's legs are shown and filtered without their other legs: {cause}"));
+            Kin::default()
+        });
+        _ = output.pass_legs_on(&kin);
         doubts
+    }
+
+    /// False if not all of them could be added, for too many names.
+    pub fn add_other_legs(&mut self, other: OpenPieces) -> bool {
+        other.records.into_iter().all(|mut leg| {
+            relabel(&mut leg, &other.labels, &mut self.labels).map(|()| self.other_legs.push(leg)).is_some()
+        })
+    }
+
+    /// The connections of the `later` pieces. `None` if they have too many.
+    async fn fold(
+        &self,
+        later: &[&Record],
+        sink: &Sink,
+        filter: &RecordFilter,
+        limits: JoinLimits,
+    ) -> Result<Option<(Connections, Vec<Problem>)>, SinkError> {
+        let mut all = Connections { pieces: Vec::new(), labels: Labels::default() };
+        let Some(from) = later.iter().map(|record| record.last_seen).min() else {
+            return Ok(Some((all, Vec::new())));
+        };
+        let sink = sink.pinned().await?;
+        let store = WithOpen::new(&sink, later.iter().copied(), &self.labels, Others::LeftOut);
+        let mut reading = Reading::begin(&store, limits).await?;
+        let filter = RecordFilter { time: TimeRange { from: Some(from), to: None }, ..filter.clone() };
+        let (mut search, mut count) = (PieceSearch::new(&filter, &reading), 0);
+        while let Some(Connections { pieces, labels }) = search.next(&mut reading).await? {
+            for mut pieces in pieces.into_iter().filter(|pieces| pieces.iter().any(|own| store.is_open(own)))
+            {
+                count += pieces.len();
+                for piece in &mut pieces {
+                    relabel(piece, &labels, &mut all.labels).ok_or_else(|| too_many_names(&sink))?;
+                }
+                all.pieces.push(pieces);
+            }
+            if count > MAX_PIECES {
+                return Ok(None);
+            }
+        }
+        Ok(Some((all, reading.finish().await?)))
+    }
+
+    /// The sink's records together with all of these.
+    pub(crate) fn over<'a>(&'a self, sink: &'a Sink) -> WithOpen<'a> {
+        WithOpen::new(sink, self.other_legs.iter().chain(&self.records), &self.labels, Others::Kept)
     }
 }
 
-/// Holds the pieces that came before the `later` ones. `None` if they are too many.
-async fn hold_earlier(
-    sink: &Sink,
-    filter: &RecordFilter,
-    later: &[Record],
-    held: &mut HeldPieces,
-) -> Result<Option<Vec<Problem>>, SinkError> {
-    let Some(to) = later.iter().map(|record| record.first_seen).max() else {
-        return Ok(Some(Vec::new()));
-    };
-    let sink = &sink.pinned().await?;
-    let time = TimeRange { from: later.iter().map(began).min(), to: Some(to) };
-    let resumed_at: HashMap<_, _> =
-        later.iter().map(|record| ((endpoints(record), Some(began(record))), record.first_seen)).collect();
-    // An open piece includes the halves of its own time.
-    let mut open_since = HashMap::new();
-    for record in later {
-        let since = open_since.entry(endpoints(record)).or_insert(record.first_seen);
-        *since = record.first_seen.min(*since);
-    }
-    let mut reader = PieceReader {
-        store: sink,
-        filter: filter.clone(),
-        version_1_reach: CaptureTime::ZERO,
-        read: time,
-        problems: Vec::new(),
-    };
-    let mut count = 0;
-    let choose = |piece: &Piece, _: &HeldPieces, _: &Labels| {
-        // The sink may have the open piece too, if it was exported early or has closed meanwhile.
-        let resumed_at = resumed_at.get(&(endpoints(&piece.record), piece.began));
-        let may_be_half = halves::may_be_half(&piece.record)
-            && open_since.get(&endpoints(&piece.record)).is_some_and(|&since| piece.record.last_seen < since);
-        if !resumed_at.map_or(may_be_half, |&at| at > piece.record.last_seen) {
-            return Choice::Skip;
+/// What a search of the sink has found, or why it has given up. Its problems are added to `doubts`.
+async fn in_time<T>(
+    search: impl Future<Output = Result<Option<(T, Vec<Problem>)>, SinkError>>,
+    doubts: &mut Vec<String>,
+) -> Result<T, String> {
+    let outcome = timeout(JOIN_TIME, search).await.unwrap_or(Ok(None));
+    let (found, problems) = outcome.map_err(|error| error.to_string())?.ok_or(TOO_MUCH)?;
+    doubts.extend(problems.iter().map(Problem::to_string));
+    Ok(found)
+}
+
+/// A sink as if some open pieces had been exported. It may have them too, or parts, if they have closed meanwhile or
+/// were exported early. Those are left out.
+pub(crate) struct WithOpen<'a> {
+    sink: &'a Sink,
+    open: HashMap<[SocketAddr; 2], Vec<&'a Record>>,
+    labels: &'a Labels,
+    others: Others,
+}
+
+/// What becomes of the records on endpoints that no open piece has.
+#[derive(PartialEq)]
+enum Others {
+    Kept,
+    LeftOut,
+}
+
+/// Tells a piece from all others.
+type PieceName = ([SocketAddr; 2], Option<CaptureTime>, CaptureTime);
+
+fn name(piece: &Record) -> PieceName {
+    (endpoints(piece), piece.resumed_from, piece.first_seen)
+}
+
+impl<'a> WithOpen<'a> {
+    fn new(
+        sink: &'a Sink,
+        pieces: impl Iterator<Item = &'a Record>,
+        labels: &'a Labels,
+        others: Others,
+    ) -> WithOpen<'a> {
+        let mut store = WithOpen { sink, open: HashMap::new(), labels, others };
+        for piece in pieces {
+            if !store.is_open(piece) {
+                store.open.entry(endpoints(piece)).or_default().push(piece);
+            }
         }
-        count += 1;
-        if count > MAX_EARLIER_PIECES { Choice::Stop } else { Choice::Hold }
-    };
-    reader.scan(time, held, usize::MAX, choose).await?;
-    reader.problems.extend(audit(sink, time.minutes(), FileKind::Records).await?);
-    Problem::keep_first_of_each_file(&mut reader.problems);
-    Ok((count <= MAX_EARLIER_PIECES).then_some(reader.problems))
+        store
+    }
+
+    fn beside(&self, piece: &Record) -> &[&'a Record] {
+        self.open.get(&endpoints(piece)).map_or(&[], Vec::as_slice)
+    }
+
+    fn is_open(&self, piece: &Record) -> bool {
+        self.beside(piece).iter().any(|open| name(open) == name(piece))
+    }
+
+    /// The open piece of which this one may be a further early part. If the sink lacks its first part, it is not.
+    fn enclosing(&self, piece: &Record) -> Option<PieceName> {
+        let encloses = |open: &&&Record| {
+            piece.resumed_from == Some(began(open))
+                && (open.first_seen..=open.last_seen).contains(&piece.first_seen)
+        };
+        self.beside(piece).iter().find(encloses).map(|open| name(open))
+    }
+
+    /// An open piece includes the halves of its own time.
+    fn is_left_out(&self, piece: &Record) -> bool {
+        let beside = self.beside(piece);
+        let includes_half =
+            |open: &&Record| began(open) != began(piece) && open.first_seen <= piece.last_seen;
+        beside.is_empty() && self.others == Others::LeftOut
+            || halves::may_be_half(piece) && piece.resumed_from.is_none() && beside.iter().any(includes_half)
+    }
+}
+
+/// What a search has put aside until its end.
+#[derive(Default)]
+struct Overlaps {
+    /// The open pieces that the sink has too.
+    exported: HashSet<PieceName>,
+    /// Each has one record.
+    enclosed: Vec<(PieceName, FoundRecords)>,
+}
+
+impl Overlaps {
+    fn put_aside(&mut self, found: &mut FoundRecords, store: &WithOpen) {
+        found.records.retain(|piece| {
+            if store.is_open(piece) {
+                self.exported.insert(name(piece));
+            } else if let Some(open) = store.enclosing(piece) {
+                let (records, labels) = (vec![piece.clone()], found.labels.clone());
+                self.enclosed.push((open, FoundRecords { records, labels, ..FoundRecords::default() }));
+            } else {
+                return !store.is_left_out(piece);
+            }
+            false
+        });
+    }
+}
+
+impl RecordStore for WithOpen<'_> {
+    fn verdict(&self, filter: RecordFilter, is_joined: bool) -> BoxFuture<'_, Result<Verdict, SinkError>> {
+        self.sink.verdict(filter, is_joined)
+    }
+
+    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
+        let passing = self.open.values().flatten().filter(|piece| filter.passes(piece, self.labels));
+        let (records, labels) = (passing.map(|&piece| piece.clone()).collect(), self.labels.clone());
+        let open = FoundRecords { records, labels, ..FoundRecords::default() };
+        let start = Some((self.sink.search(filter), Overlaps::default()));
+        let exported = stream::try_unfold(start, move |state| async move {
+            let Some((mut chunks, mut overlaps)) = state else { return Ok::<_, SinkError>(None) };
+            if let Some(mut found) = chunks.try_next().await? {
+                overlaps.put_aside(&mut found, self);
+                return Ok(Some((vec![found], Some((chunks, overlaps)))));
+            }
+            let apart = overlaps.enclosed.into_iter().filter(|(open, _)| !overlaps.exported.contains(open));
+            Ok(Some((apart.map(|(_, found)| found).collect(), None)))
+        });
+        stream::iter([Ok(open)]).chain(exported.map_ok(|all| stream::iter(all).map(Ok)).try_flatten()).boxed()
+    }
+
+    fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {
+        self.sink.missing(time)
+    }
+
+    /// An open piece names its connection's beginning.
+    fn version_1_reach(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
+        future::ok(CaptureTime::ZERO).boxed()
+    }
+
+    fn address(&self) -> &str {
+        self.sink.address()
+    }
 }

@@ -58,6 +58,11 @@ impl<W: Write> RecordPrinter<W> {
         self.rows.fit(width, 2);
     }
 
+    /// A table leaves out each of these columns for as long as it has only nulls.
+    pub fn hide_if_empty(&mut self, columns: &'static [&str]) {
+        self.rows.hide_if_empty(columns);
+    }
+
     pub fn print(&mut self, record: &Record, labels: &Labels) -> io::Result<()> {
         self.print_with_extra(record, labels, None)
     }

@@ -77,6 +77,10 @@ impl<W: Write> RowPrinter<W> {
         self.table.screen = width.map(|width| Screen { width, keys });
     }
 
+    pub(super) fn hide_if_empty(&mut self, columns: &'static [&str]) {
+        self.table.optional = columns;
+    }
+
     pub fn print(&mut self, row: &[Value]) -> io::Result<()> {
         self.print_after(|_| {}, row)
     }

@@ -19,6 +19,9 @@ pub struct Screen {
 #[derive(Default)]
 pub struct TablePrinter {
     pub screen: Option<Screen>,
+    /// The columns that are left out while they have only nulls.
+    pub optional: &'static [&'static str],
+    hidden: Vec<usize>,
     /// The columns of each part. Empty until the first rows are out.
     parts: Vec<Vec<AlignedColumn>>,
 }
@@ -75,6 +78,10 @@ impl RowTexts<'_> {
         }
     }
 
+    fn has_values(&self, column: usize) -> bool {
+        self.all().map(|row| self.cell(row, column)).any(|cell| cell.onward[..cell.bytes] != *b"-")
+    }
+
     fn has_numbers(&self, column: usize) -> bool {
         self.all().any(|row| self.ends[row * self.columns + column].is_numeric)
     }
@@ -93,7 +100,13 @@ impl TablePrinter {
         let (mut lines, count) = (Vec::with_capacity(2 * text.len()), rows.all().len());
         let mut is_first = self.parts.is_empty();
         if is_first {
-            self.parts = lay_out(names, &rows, self.screen);
+            self.hidden =
+                (0..names.len()).filter(|&index| self.optional.contains(&names[index].as_str())).collect();
+        }
+        // A column that turns out to be needed begins a new table.
+        is_first |= self.hidden.extract_if(.., |&mut column| rows.has_values(column)).count() > 0;
+        if is_first {
+            self.parts = lay_out(names, &self.hidden, &rows, self.screen);
         }
         if self.parts.len() == 1 || count == 0 {
             if is_first {
@@ -116,7 +129,12 @@ impl TablePrinter {
 }
 
 /// One line of headings if that fits, else headings broken at their underscores, in as many parts as it takes.
-fn lay_out(names: &[String], rows: &RowTexts, screen: Option<Screen>) -> Vec<Vec<AlignedColumn>> {
+fn lay_out(
+    names: &[String],
+    hidden: &[usize],
+    rows: &RowTexts,
+    screen: Option<Screen>,
+) -> Vec<Vec<AlignedColumn>> {
     let columns = |stacked: bool| -> Vec<AlignedColumn> {
         let column = |(index, name): (usize, &String)| {
             let words: Vec<_> = if stacked { name.split_inclusive('_').collect() } else { vec![name] };
@@ -124,7 +142,7 @@ fn lay_out(names: &[String], rows: &RowTexts, screen: Option<Screen>) -> Vec<Vec
             let width = cells.chain(words.iter().map(|word| word.len())).max().unwrap_or(0);
             AlignedColumn { index, heading: wrap(&words, width), width, numeric: rows.has_numbers(index) }
         };
-        names.iter().enumerate().map(column).collect()
+        names.iter().enumerate().filter(|(index, _)| !hidden.contains(index)).map(column).collect()
     };
     let plain = columns(false);
     let Some(screen) = screen.filter(|screen| total_width(&plain) > screen.width) else { return vec![plain] };

@@ -6,7 +6,9 @@ use std::time::Duration;
 use crosstap_export::Labels;
 use crosstap_record::{Direction, Ending, Handshake, Inferred, PartialReason, Path, Record};
 use crosstap_report::text::{RecordPrinter, TextFormat, Value as CellText};
-use crosstap_report::{JoinLimits, JoinedConnection, OpenPieces, ReportKind, find_connections, report};
+use crosstap_report::{
+    JoinLimits, JoinedConnection, OpenPieces, ReportKind, Translation, find_connections, report,
+};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde_json::{Value, json};
 
@@ -63,11 +65,12 @@ pub fn add_version_1_files(fixture: &Fixture) {
 /// The rows as `records --joined` prints them, in the order of their beginning.
 pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) -> Vec<Value> {
     let mut text = Vec::new();
-    let mut printer = RecordPrinter::with_extra(&mut text, TextFormat::Jsonl, &["pieces"]).unwrap();
+    let extra = [&["pieces"][..], &Translation::COLUMNS].concat();
+    let mut printer = RecordPrinter::with_extra(&mut text, TextFormat::Jsonl, &extra).unwrap();
     let print = |found: JoinedConnection| {
-        printer
-            .print_with_extra(&found.record, found.labels, [CellText::Number(found.pieces as i64)])
-            .unwrap();
+        let of_nat = Translation::values(found.nat.as_ref(), &found.record);
+        let extra = [CellText::Number(found.pieces as i64)].into_iter().chain(of_nat);
+        printer.print_with_extra(&found.record, found.labels, extra).unwrap();
         ControlFlow::Continue(())
     };
     assert_eq!(find_connections(&fixture.sink, options(filter), limits, print).await.unwrap(), []);
@@ -388,11 +391,49 @@ async fn a_piece_of_late_packets_may_begin_before_the_first() {
     }
 }
 
-/// The first piece does not show that it has such a later one, and to look back for all would hold most records of a stall.
 #[tokio::test]
-#[should_panic(expected = "the late piece is missing")]
 async fn a_piece_of_late_packets_is_joined_from_before_the_range() {
     assert_late_piece_is_joined(&late_piece().await, "--from 2027-01-15T08:01").await;
+}
+
+#[tokio::test]
+async fn late_pieces_are_followed_back_for_as_long_as_they_lead_further() {
+    let mut fixture = late_piece().await;
+    let late = fixture.records[1].clone();
+    let earlier = |minutes: u64| {
+        let time = late.first_seen - minutes * MINUTE;
+        Record { first_seen: time, last_seen: time, ..late.clone() }
+    };
+    let records = [fixture.records[0].clone(), late.clone(), earlier(50), earlier(100)];
+    fixture = Fixture { records: records.into(), ..Fixture::empty() };
+    fixture.publish(&fixture.commits().concat()).await;
+    let rows = joined_rows(&fixture, "--from 2027-01-15T08:01", JoinLimits::default()).await;
+    assert_eq!(Value::from_iter(rows.iter().map(|row| row["pieces"].clone())), json!([4]));
+}
+
+/// How many pieces each row has that these `open` ones lead to.
+async fn pieces_with_open(fixture: &Fixture, open: Vec<Record>) -> Vec<usize> {
+    let (open, mut pieces) = (
+        OpenPieces { records: open, labels: Labels::clone(&fixture.labels), ..OpenPieces::default() },
+        Vec::new(),
+    );
+    let note = |found: JoinedConnection| {
+        pieces.push(found.pieces);
+        ControlFlow::Continue(())
+    };
+    assert_eq!(open.join(&fixture.sink, &options(""), note).await, [""; 0]);
+    pieces
+}
+
+#[tokio::test]
+async fn an_open_piece_of_late_packets_is_joined_with_the_exported_ones_that_it_overlaps() {
+    let fixture = late_piece().await;
+    let [first, late] = &fixture.records[..] else { unreachable!() };
+    let overlapping =
+        Record { first_seen: first.first_seen + SECOND / 2, last_seen: first.last_seen, ..late.clone() };
+    assert_eq!(pieces_with_open(&fixture, vec![overlapping]).await, [3]);
+    // One that has closed meanwhile is in the sink too.
+    assert_eq!(pieces_with_open(&fixture, vec![late.clone()]).await, [2]);
 }
 
 async fn assert_late_piece_is_joined(fixture: &Fixture, filter: &str) {
@@ -409,14 +450,8 @@ async fn assert_late_piece_is_joined(fixture: &Fixture, filter: &str) {
 async fn an_open_piece_is_not_joined_with_the_half_that_it_includes() {
     let fixture = early_halves(0).await;
     let is_open = |own: &&Record| own.server.port() == 3 && own.path == Path::Symmetric;
-    let records = Vec::from_iter(fixture.records.iter().filter(is_open).cloned());
-    let (open, mut pieces) = (OpenPieces { records, labels: Labels::clone(&fixture.labels) }, Vec::new());
-    let note = |found: JoinedConnection| {
-        pieces.push(found.pieces);
-        ControlFlow::Continue(())
-    };
-    assert_eq!(open.join(&fixture.sink, &options(""), note).await, [""; 0]);
-    assert_eq!(pieces, [1]);
+    let open = Vec::from_iter(fixture.records.iter().filter(is_open).cloned());
+    assert_eq!(pieces_with_open(&fixture, open).await, [1]);
 }
 
 #[tokio::test]

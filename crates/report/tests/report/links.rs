@@ -137,7 +137,10 @@ async fn open_connections_are_ranked_with_the_records_and_count_once() {
     let later = exported.last_seen + crosstap_timing::SECOND;
     let reused = Record { first_seen: later, last_seen: later, ..with_loss(1, 30) };
     let records = vec![with_loss(1, 6), reused, ended, with_loss(3, 0)];
-    let open = StillOpen { pieces: Some(OpenPieces { records, labels: found.labels }), doubts: Vec::new() };
+    let open = StillOpen {
+        pieces: Some(OpenPieces { records, labels: found.labels, ..OpenPieces::default() }),
+        doubts: Vec::new(),
+    };
     let cells = |rows: Vec<Vec<_>>| Value::from_iter(rows.iter().map(|row| json!([row[0], row[1], row[5]])));
     let table = report_with_open(&fixture.sink, ReportKind::Links, &query, Some(open)).await.unwrap();
     assert_eq!(cells(table.rows), json!([["100.64.1.2", 41, 2], ["2001:db8:1:2::1", 9, 0]]));

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
 use crate::joined::{add_version_1_files, early_halves, joined_rows, late_piece, sink_with_pieces};
-use crate::late_gaps;
+use crate::{late_gaps, nat_legs};
 
 const QUERIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../queries");
 
@@ -98,6 +98,11 @@ async fn the_views_join_early_halves_as_the_look_up_does() {
 #[tokio::test]
 async fn the_views_join_a_piece_of_late_packets_as_the_look_up_does() {
     check_connections(&late_piece().await, Versions::One).await;
+}
+
+#[tokio::test]
+async fn the_views_join_a_nats_legs_as_the_look_up_does() {
+    check_connections(&nat_legs::sink_with_all_kinds().await, Versions::One).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ mod ipfix;
 mod kafka;
 mod late_gaps;
 mod lines;
+mod nats;
 mod oldest;
 mod profiles;
 mod pseudonyms;

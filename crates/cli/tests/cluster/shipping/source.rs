@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_export::layout::{RECORDS, minute_folder, minute_of};
-use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
-use crosstap_record::Record;
+use crosstap_export::{Exporter, Labels, Nats, PrefixGroups, seal};
+use crosstap_record::{Nat, Record};
 use crosstap_sink::{Expirer, Retention};
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::CaptureTime;
@@ -36,6 +36,12 @@ impl Source {
         let dir = TempDir::new().unwrap();
         std::fs::create_dir_all(dir.path().join("sink/connections")).unwrap();
         Source { dir, labels: Arc::new(Labels::new(taps, PrefixGroups::default())), maker }
+    }
+
+    /// The files that are published from now on have its legs.
+    pub fn declare(&mut self, nat: Nat) {
+        let groups = PrefixGroups::default().with_nats(Nats::new(vec![nat]));
+        self.labels = Arc::new(Labels::new(self.maker.tap_names_and_sites(), groups));
     }
 
     pub fn sink(&self) -> PathBuf {

@@ -8,14 +8,14 @@ use crate::harness::{crosstap, fail_with, succeed};
 const SAMPLES: &str = "cluster/shipping/released";
 const RELEASES: [&str; 2] = ["0.7.0", "0.8.0"];
 
-fn released_source(release: &str) -> Source {
+pub fn released_source(release: &str) -> Source {
     let source = Source::new();
     source.copy_sample(&format!("{SAMPLES}/{release}/sink"));
     source
 }
 
 /// Returns the table's address.
-fn restore_table(server: &ClickHouse, release: &str, name: &str) -> String {
+pub fn restore_table(server: &ClickHouse, release: &str, name: &str) -> String {
     let files = format!("{}/tests/{SAMPLES}/{release}/{name}", env!("CARGO_MANIFEST_DIR"));
     server.sql("CREATE DATABASE IF NOT EXISTS flows");
     server.sql(&std::fs::read_to_string(format!("{files}.sql")).unwrap());
@@ -103,8 +103,12 @@ fn no_address_stays_in_the_progress_table_or_the_cursor_and_none_is_added() {
     // Any table's shipper purges the addresses of all, as far as its rights go.
     let key = source.write("key", KEY);
     server.deny("^ALTER");
-    let said =
-        succeed(&mut source.ship(&format!("--once --name hidden --to {hidden} --pseudonym-key {key}")));
+    let mut ship = source.ship(&format!("--once --name hidden --to {hidden} --pseudonym-key {key}"));
+    let refusal = fail_with(&mut ship, "the table lacks columns");
+    server.deny("");
+    server.sql(refusal.split_once("Let an administrator run: ").unwrap().1);
+    server.deny("^ALTER");
+    let said = succeed(&mut ship);
     assert!(said.contains("DROP COLUMN IF EXISTS witnesses") && !table_shows_one("FINAL"), "{said}");
     server.deny("");
     succeed(&mut source.ship(&format!("--once --name real --to {real}")));

@@ -1,0 +1,55 @@
+# Joining a NAT's legs when reading
+
+## The problem
+
+With taps on both sides of a NAT, a connection has two records in different shards. A ticket with a public address led to nobody, and a
+link outside the NAT had one victim: the pool. A wrong join is worse than none, since it names the wrong subscriber.
+
+## The rule
+
+A prototype counted false joins among 4 M simulated connections to one server, with 1% of the clients drawing from 1,000 ISNs and 1% of the legs missing:
+
+| Key | False joins |
+|---|--:|
+| The client's ISN, within 130 s | 1.6 M |
+| The same within 1 s, with no rival | 1 |
+| Both ISNs, with no rival | 0 |
+
+So refused and unanswered SYNs, which have one ISN, are only candidates. The prototype also paired midstream legs by both `last_seq`.
+That was left out: it needs a second index, and the numbers differ whenever the NAT drops a last segment.
+
+Two things were added to it:
+
+- **The legs must begin together.** If the server's ISN is weak too, two connections can share both numbers. They are then joined wrongly if each
+  lacks a different leg. That needs them to overlap, which long connections do easily. Beginning within 2 s is much rarer. It remains possible.
+- **A rival is any third leg that overlaps either.** "Each has exactly one partner" needs a self-join in SQL, which is quadratic for a device
+  with a constant ISN. Runs of overlapping legs take a sort and a running maximum, in Rust and in SQL alike. For the same reason candidates
+  come from the nearest 16 legs.
+
+NAT64 needs no declaration in readers: the IPv4 address may lie at any of RFC 6052's six places.
+
+## The search
+
+| Option | Why not |
+|---|---|
+| Hold all legs, in rounds by ISN | A look-up by address never sees the other leg, and a connection's pieces need not all be legs |
+| Search again by the server's address | A busy server is in most pages, so this reads nearly everything |
+| **Search again by the clients' ISNs, in batches** | Chosen. Every piece has `client_isn`, so the same search folds them. It also serves `connections` and a link's victims |
+
+A pair can be found from both ends. The second time is known by a set of the pairs so far, at 16 bytes each. A rule without state ("the inside
+leg's turn, if it passes the filter") would lose a row whose legs' files appear between two passes.
+
+Folding used to read the range twice. It now keeps up to 20,000 records from the first pass, so a joined look-up through a NAT reads it twice, not four times.
+
+## Pseudonyms
+
+`--subscribers` rarely has the pool, whose address and port name a subscriber in the NAT's log. Refusing to ship would stop a running shipper on the day that
+a NAT is declared, and other prefixes need a new table. So the translated end of a leg is always hidden. Outside `--subscribers` it keeps the widest prefix that
+holds no subscriber, so it cannot take a subscriber's pseudonym. A NAT64 address gets its IPv4 address's pseudonym in its last 32 bits, or the legs would no longer join.
+
+## A wrong guess
+
+The NAT's loss was at first null in every row with a gap at one of its taps. In the lab's capture one tap is taken for dark, and all 26 pairs lost their figure,
+and their other links' loss with it. Such a row is marked partial like any other, so it now keeps its figures. Only unseen bytes, which no mark shows, make them null.
+
+The DuckDB view first hung for good, using no CPU, on any sink with pieces and a query for all columns. DuckDB 1.5.1 did so with one thread too. Materialising the joined legs before the union ended that.
