@@ -190,7 +190,7 @@ impl Interface {
     ) -> Result<PollRound, CaptureError> {
         let mut list = self.release();
         let has_backlog = self.progress().any(|progress| progress.has_backlog);
-        self.pace.begin_round(has_backlog);
+        self.pace.begin_round(has_backlog, || self.xdp.as_ref().ok().map(Xdp::new_frames));
 
         // The clock is read first: the counters then tell of every loss before the watermark.
         let now_ns = wall_clock_ns();

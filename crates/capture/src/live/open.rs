@@ -19,13 +19,11 @@ use super::pace::Pace;
 use super::path::{self, CapturePath, NoXdp};
 use super::ring::Ring;
 use super::socket::{self, Socket};
-use super::{Interface, InterfaceOptions, filter};
+use super::{Interface, InterfaceOptions, filter, xdp};
 use crate::{CaptureError, CaptureFault};
 
 /// Beside XDP, the ring for what the host sends is so many times smaller than the pool.
 const SENT_SHARE: usize = 16;
-/// About what a frame takes in XDP's pool.
-const POOLED_FRAME_BYTES: usize = 100;
 
 /// Why an interface is opened. Only at first is it an error that it is down, or refuses the XDP that was asked for.
 #[derive(Clone, Copy, PartialEq)]
@@ -111,7 +109,7 @@ impl Interface {
         memories.extend(xdp.iter().map(|xdp| Arc::clone(&xdp.memory)));
         let queues = rings.len() + xdp.as_ref().map_or(0, |xdp| xdp.lanes.len());
         let peer_unsent = if xdp.is_ok() { links.unsent_by_peer(&link)? } else { None };
-        let pace = Pace::new(if xdp.is_ok() { options.buffer_bytes / POOLED_FRAME_BYTES } else { slots });
+        let pace = Pace::new(if xdp.is_ok() { options.buffer_bytes / xdp::FRAME_BYTES } else { slots });
         Ok(Interface {
             name: name.to_owned(),
             options,

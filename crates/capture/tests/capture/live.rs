@@ -472,8 +472,8 @@ fn a_loss_of_carrier_between_two_rounds_is_a_gap() {
         catch_up(&mut interface).unwrap();
         ip("link set dev a down; link set dev a up");
         let flapped = now();
-        let seen = catch_up(&mut interface).unwrap();
-        assert!(seen.is_up && seen.gap_until >= flapped);
+        assert!(catch_up(&mut interface).unwrap().gap_until >= flapped);
+        assert!(catch_up(&mut interface).unwrap().is_up);
     });
 }
 

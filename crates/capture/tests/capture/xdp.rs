@@ -11,6 +11,7 @@ use crosstap_capture::{CapturePath, Interface, InterfaceOptions, NoXdp};
 use crosstap_packet::{Frame, Parser};
 use crosstap_testkit::{enter_namespace, ip};
 use crosstap_timing::CaptureTime;
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 use crate::live::{SMALL, XDP, catch_up, frame, name_tunnel_ends, now, raw_pair};
 
@@ -127,20 +128,27 @@ fn wrapped_frames(options: u8, payload: usize) -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn of_tcp_in_the_usual_wrappings_exactly_the_headers_are_kept_also_in_jumbo_frames() {
+fn of_long_tcp_in_the_usual_wrappings_exactly_the_headers_are_kept_even_without_cap_perfmon() {
     if !enter_namespace() {
         return;
     }
     let mut wire = raw_pair();
     ip("link set dev b mtu 9000");
+    // The verifier is stricter with an agent that has only what its unit grants.
+    let granted = CapabilitySet::BPF | CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW;
+    set_capabilities(None, CapabilitySets { effective: granted, ..capabilities(None).unwrap() }).unwrap();
     let mut interface = Interface::open("b", XDP).unwrap();
-    for (options, payload) in [(0, 0), (3, 0), (3, 1), (10, 5), (0, 1200), (3, 8500)] {
-        let sent = wrapped_frames(options, payload);
-        sent.iter().for_each(|frame| wire.write_all(frame).unwrap());
+    let shapes = (0..=90).map(|payload| (0, payload)).chain([(3, 0), (3, 1), (10, 5), (0, 1200), (3, 8500)]);
+    for some in Vec::from_iter(shapes).chunks(24) {
+        let sent = Vec::from_iter(some.iter().flat_map(|&(options, payload)| {
+            wrapped_frames(options, payload).into_iter().map(move |frame| (frame, payload))
+        }));
+        sent.iter().for_each(|(frame, _)| wire.write_all(frame).unwrap());
         let found = read_all(&mut interface);
         assert_eq!(found.len(), sent.len());
-        for (sent, (_, wire_len, data)) in sent.iter().zip(found) {
-            assert_eq!((wire_len as usize, &data[..]), (sent.len(), &sent[..sent.len() - payload]));
+        for ((sent, payload), (_, wire_len, data)) in sent.iter().zip(found) {
+            let kept = if sent.len() < 144 { sent.len() } else { sent.len() - payload };
+            assert_eq!((wire_len as usize, &data[..]), (sent.len(), &sent[..kept]));
         }
     }
 }

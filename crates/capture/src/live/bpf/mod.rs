@@ -11,8 +11,8 @@ use libc::c_int;
 
 pub use self::map::Map;
 pub use self::program::{
-    ARGUMENTS, BPF_DW, BPF_JLE, BPF_JLT, BPF_JNE, FRAME, Label, Operand, PKT_TYPE, Program, RESULT, Register,
-    STACK, helper,
+    ARGUMENTS, BPF_DW, BPF_JLE, BPF_JLT, BPF_JNE, BPF_JSGT, FRAME, Label, Operand, PKT_TYPE, Program, RESULT,
+    Register, STACK, helper,
 };
 pub use self::ring_buffer::RingBuffer;
 

@@ -16,6 +16,7 @@ const BPF_ATOMIC: u32 = 0xc0;
 const BPF_MOV: u32 = 0xb0;
 pub const BPF_DW: u32 = 0x18;
 pub const BPF_JNE: u32 = 0x50;
+pub const BPF_JSGT: u32 = 0x60;
 pub const BPF_JLT: u32 = 0xa0;
 pub const BPF_JLE: u32 = 0xb0;
 
@@ -64,11 +65,12 @@ impl Operand {
 /// A register, one of the `BPF_J` tests, and what to compare with.
 type Test = (Register, u32, Operand);
 
-/// A place that is jumped to before it is [reached](Program::place).
+/// A [place](Program::place) to jump to.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Label(usize);
 
 /// A `struct bpf_insn`.
+#[derive(Clone, Copy)]
 #[repr(C)]
 struct Instruction {
     code: u8,
@@ -79,11 +81,15 @@ struct Instruction {
 
 #[derive(Default)]
 pub struct Program {
-    instructions: Vec<Instruction>,
-    labels: usize,
-    /// The jumps whose labels have no place yet.
-    open_jumps: Vec<(usize, Label)>,
+    /// They are loaded one after another. Each has what was put [aside](Program::aside) from the one before.
+    sections: Vec<Vec<Instruction>>,
+    section: usize,
+    labels: Vec<Option<Position>>,
+    jumps: Vec<(Position, Label)>,
 }
+
+/// A section, and an instruction in it.
+type Position = (usize, usize);
 
 impl Program {
     fn add(&mut self, code: u32, to: Register, operand: Operand, offset: i16) -> &mut Program {
@@ -102,8 +108,14 @@ impl Program {
         number: i32,
     ) -> &mut Program {
         let registers = if cfg!(target_endian = "little") { from.0 << 4 | to.0 } else { to.0 << 4 | from.0 };
-        self.instructions.push(Instruction { code: code as u8, registers, offset, number });
+        let (section, _) = self.position();
+        self.sections[section].push(Instruction { code: code as u8, registers, offset, number });
         self
+    }
+
+    fn position(&mut self) -> Position {
+        self.sections.resize(self.sections.len().max(self.section + 1), Vec::new());
+        (self.section, self.sections[self.section].len())
     }
 
     /// The instruction of twice the length. `kind` says how the kernel is to read the halves.
@@ -174,12 +186,13 @@ impl Program {
     }
 
     pub fn labels<const N: usize>(&mut self) -> [Label; N] {
-        self.labels += N;
-        std::array::from_fn(|number| Label(self.labels - N + number))
+        self.labels.extend([None; N]);
+        std::array::from_fn(|number| Label(self.labels.len() - N + number))
     }
 
     pub fn jump_if(&mut self, (register, test, operand): Test, label: Label) -> &mut Program {
-        self.open_jumps.push((self.instructions.len(), label));
+        let position = self.position();
+        self.jumps.push((position, label));
         self.add(BPF_JMP | test | operand.source(), register, operand, 0)
     }
 
@@ -194,10 +207,32 @@ impl Program {
 
     /// Makes the jumps to a label lead here.
     pub fn place(&mut self, label: Label) -> &mut Program {
-        for (at, _) in self.open_jumps.extract_if(.., |(_, wanted)| *wanted == label) {
-            self.instructions[at].offset = (self.instructions.len() - at - 1) as i16;
-        }
+        self.labels[label.0] = Some(self.position());
         self
+    }
+
+    /// Adds what `body` does behind all else, so that the usual path takes few cache lines. It must end in a jump.
+    pub fn aside(&mut self, label: Label, body: impl FnOnce(&mut Program) -> &mut Program) -> &mut Program {
+        self.section += 1;
+        body(self.place(label)).section -= 1;
+        self
+    }
+
+    /// Does what `body` does if the test holds, which it seldom does.
+    pub fn rarely(&mut self, test: Test, body: impl FnOnce(&mut Program) -> &mut Program) -> &mut Program {
+        let [start, after] = self.labels();
+        self.jump_if(test, start).place(after).aside(start, |program| body(program).jump(after))
+    }
+
+    fn assemble(&self) -> Vec<Instruction> {
+        let index =
+            |(section, at): Position| self.sections[..section].iter().map(Vec::len).sum::<usize>() + at;
+        let mut instructions = self.sections.concat();
+        for &(from, label) in &self.jumps {
+            let to = index(self.labels[label.0].expect("every label has a place"));
+            instructions[index(from)].offset = (to as isize - index(from) as isize - 1) as i16;
+        }
+        instructions
     }
 
     /// Adds what `body` does, to be skipped if the test holds.
@@ -240,11 +275,11 @@ impl Program {
             flags: u32,
             name: [u8; 16],
         }
-        assert!(self.open_jumps.is_empty(), "a label has no place");
+        let instructions = self.assemble();
         let request = Request {
             kind,
-            count: self.instructions.len() as u32,
-            instructions: self.instructions.as_ptr() as u64,
+            count: instructions.len() as u32,
+            instructions: instructions.as_ptr() as u64,
             licence: c"MIT OR Apache-2.0".as_ptr() as u64,
             log_and_version: [0; 5],
             flags,

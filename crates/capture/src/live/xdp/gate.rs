@@ -19,11 +19,11 @@ use super::bypass::Tallies;
 use super::measure::{ERSPAN_I_OR_II, ERSPAN_III, FRAGMENT_BITS, be16, load_bounds};
 use crate::live::bpf::Operand::{In, Number};
 use crate::live::bpf::{
-    ARGUMENTS, BPF_DW, BPF_JLT, BPF_JNE, FRAME, Label, Map, PKT_TYPE, Program, RESULT, Register, helper,
+    ARGUMENTS, BPF_DW, BPF_JNE, FRAME, Label, Map, PKT_TYPE, Program, RESULT, Register, helper,
 };
 use crate::live::mapping::Mapping;
 
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 /// So many agents can capture one port.
 pub const SEATS: u32 = 4;
 /// For how long at a time the gate is told to drop.
@@ -40,9 +40,8 @@ const ADDRESSES: i16 = 8;
 /// By IP version: the addresses, and the prefixes, each of which is an address and then its mask.
 const HOSTS: [i16; 2] = [32, 64];
 const ENDS: [i16; 2] = [192, 256];
-/// A byte for each UDP port, which is set if mirrors may be sent there.
-const MIRROR_PORTS: i16 = 512;
-const DESKS: usize = MIRROR_PORTS as usize + (1 << 16);
+/// Behind them lies a byte for each UDP port, which is set if mirrors may be sent there.
+const DESKS: usize = 512;
 
 /// What belongs to one CPU lies this far from the next one's, since processors fetch cache lines in pairs.
 pub const CPU_BYTES: usize = 128;
@@ -85,8 +84,12 @@ impl Board {
         Ok(Board { memory: map.mapped(Board::bytes(cpus))?, map, recorders, cpus })
     }
 
-    fn bytes(cpus: usize) -> usize {
+    fn mirror_ports(cpus: usize) -> usize {
         DESKS + cpus.next_power_of_two() * CPU_BYTES
+    }
+
+    fn bytes(cpus: usize) -> usize {
+        Board::mirror_ports(cpus) + (1 << 16)
     }
 
     fn set(&self, at: i16, word: u64) {
@@ -151,7 +154,7 @@ impl Board {
         use UdpTunnel::*;
         for port in 0..=u16::MAX {
             if matches!(UdpTunnel::on(0, port), Some(Vxlan | Geneve | Gre | Tzsp | JuniperMirror)) {
-                let (at, mut bytes) = (MIRROR_PORTS as usize + usize::from(port), [0; 8]);
+                let (at, mut bytes) = (Board::mirror_ports(self.cpus) + usize::from(port), [0; 8]);
                 bytes[at % 8] = 1;
                 self.memory.word(at & !7).fetch_or(u64::from_ne_bytes(bytes), Ordering::Relaxed);
             }
@@ -208,49 +211,64 @@ impl Board {
     /// Goes on in the first recorder from this seat on. If there is none, it ends the frame's turn.
     pub fn hand_on(&self, program: &mut Program, first_seat: u32) {
         let [first, second, third, ..] = ARGUMENTS;
-        let (seated, [last]) = (Register(8), program.labels());
-        program.set_address(seated, &self.map, 0).load(BPF_DW, seated, (seated, SEATED));
-        for seat in first_seat..SEATS {
-            program.jump_if((seated, BPF_JLT, Number(1 << seat)), last).set(first, In(seated));
-            program.compute(BPF_AND, first, Number(1 << seat)).unless(
-                (first, BPF_JEQ, Number(0)),
-                |program| {
-                    program
-                        .set(first, In(FRAME))
-                        .set_map(second, &self.recorders)
-                        .set(third, Number(seat as i32));
-                    program.call(helper::TAIL_CALL)
-                },
-            );
+        let load_seated = |program: &mut Program| {
+            program.set_address(first, &self.map, 0).load(BPF_DW, first, (first, SEATED));
+        };
+        let try_seats = |program: &mut Program| {
+            for seat in first_seat..SEATS {
+                load_seated(program);
+                program.compute(BPF_AND, first, Number(1 << seat));
+                program.unless((first, BPF_JEQ, Number(0)), |program| {
+                    program.set(first, In(FRAME)).set_map(second, &self.recorders);
+                    program.set(third, Number(seat as i32)).call(helper::TAIL_CALL)
+                });
+            }
+        };
+        if first_seat == 0 {
+            try_seats(program);
+        } else {
+            load_seated(program);
+            program.rarely((first, BPF_JGT, Number((1 << first_seat) - 1)), |program| {
+                try_seats(program);
+                program
+            });
         }
-        program.place(last).load(BPF_H, first, (DESK, NOTES)).compute(BPF_AND, first, Number(PASSES.into()));
+        program.load(BPF_H, first, (DESK, NOTES)).compute(BPF_AND, first, Number(PASSES.into()));
         program.set(second, Number(0)).publish((DESK, BUSY), second);
         program.compute(BPF_ADD, first, Number(1)).exit(In(first));
     }
 
     pub fn gate(&self) -> Program {
-        let ([data, end, word, other, _], [notes, board]) = (ARGUMENTS, [8, 9].map(Register));
+        let ([data, end, word, other, _], board) = (ARGUMENTS, Register(8));
         let mut program = Program::default();
-        let [hosts, decided] = program.labels();
+        let [hosts, hosts_own, strangers, passes, decided] = program.labels();
+        let note = |program: &mut Program, notes: u16, or_else| {
+            program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
+            program.jump_if((word, BPF_JGT, In(other)), or_else).store(
+                BPF_H,
+                (DESK, NOTES),
+                Number(notes.into()),
+            );
+        };
         self.find_desk(program.set(FRAME, In(ARGUMENTS[0])));
         program.store(BPF_DW, (DESK, BUSY), Number(1));
         program.call(helper::KTIME_GET_NS).store(BPF_DW, (DESK, STAMP), In(RESULT));
 
-        program.set(notes, Number(PASSES.into())).set_address(board, &self.map, 0);
-        load_bounds(&mut program, [data, end]).jump_if_short([data, end], 14, decided);
-        program.load(BPF_B, word, (data, 0)).jump_if((word, BPF_JSET, Number(1)), decided);
+        program.set_address(board, &self.map, 0);
+        load_bounds(&mut program, [data, end]).jump_if_short([data, end], 14, strangers);
+        program.load(BPF_B, word, (data, 0)).jump_if((word, BPF_JSET, Number(1)), strangers);
         jump_if_equal(&mut program, [(data, 0), (board, ADDRESS)], (&[BPF_W, BPF_H], None), hosts);
-        program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
-        program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(0))).jump(decided);
+        note(&mut program, 0, strangers);
+        self.hand_on(program.place(decided), 0);
 
-        program.place(hosts).set(notes, Number((PASSES | IS_HOSTS).into()));
-        jump_unless_mirror(&mut program, [data, end], board, decided);
-        program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
-        program.unless((word, BPF_JGT, In(other)), |program| program.set(notes, Number(IS_HOSTS.into())));
+        program.place(strangers).store(BPF_H, (DESK, NOTES), Number(PASSES.into())).jump(passes);
+        program.place(hosts_own).store(BPF_H, (DESK, NOTES), Number((PASSES | IS_HOSTS).into()));
+        program.place(passes).count((DESK, PASSED), Number(1)).jump(decided);
 
-        program.place(decided).set(word, In(notes)).compute(BPF_AND, word, Number(PASSES.into()));
-        program.unless((word, BPF_JEQ, Number(0)), |program| program.count((DESK, PASSED), Number(1)));
-        self.hand_on(program.store(BPF_H, (DESK, NOTES), In(notes)), 0);
+        let ports = Board::mirror_ports(self.cpus) as i32;
+        jump_unless_mirror(program.place(hosts), [data, end], (board, ports), hosts_own);
+        note(&mut program, IS_HOSTS, hosts_own);
+        program.jump(decided);
         program
     }
 }
@@ -277,7 +295,12 @@ fn jump_if_equal(
 }
 
 /// Goes on only for a mirror's tunnel from a named end to the host, where nothing listens for it.
-fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: Register, other: Label) {
+fn jump_unless_mirror(
+    program: &mut Program,
+    [data, end]: [Register; 2],
+    (board, ports): (Register, i32),
+    other: Label,
+) {
     const THIS_NAMESPACE: i32 = -1;
     let [first, second, word, fourth, fifth] = ARGUMENTS;
     let [mirror] = program.labels();
@@ -301,11 +324,23 @@ fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: 
         }
         // The destination is one of the host's addresses, and the source within one of the ends.
         for (at, table, row, mask) in [(each, HOSTS, each, None), (0, ENDS, 2 * each, Some(each))] {
-            let [found] = program.labels();
-            for known in (0..ADDRESSES).map(|number| table[usize::from(is_v6)] + number * row) {
-                jump_if_equal(program, [(data, addresses_at + at), (board, known)], (widths, mask), found);
-            }
-            program.jump(other).place(found);
+            let [found, further] = program.labels();
+            let mut rows = (0..ADDRESSES).map(|number| table[usize::from(is_v6)] + number * row);
+            let mut try_rows = |program: &mut Program, count| {
+                for known in rows.by_ref().take(count) {
+                    jump_if_equal(
+                        program,
+                        [(data, addresses_at + at), (board, known)],
+                        (widths, mask),
+                        found,
+                    );
+                }
+            };
+            try_rows(program, 1);
+            program.jump(further).place(found).aside(further, |program| {
+                try_rows(program, usize::MAX);
+                program.jump(other)
+            });
         }
         program.load(BPF_B, word, (data, protocol_at));
         program.jump_if((word, BPF_JEQ, Number(libc::IPPROTO_UDP)), udp);
@@ -315,8 +350,8 @@ fn jump_unless_mirror(program: &mut Program, [data, end]: [Register; 2], board: 
         program.jump_if((word, BPF_JEQ, be16(ERSPAN_III)), mirror).jump(other);
 
         program.place(udp).load_be16(word, (data, payload + 2)).compute(BPF_AND, word, Number(0xffff));
-        program.set(fourth, In(board)).compute(BPF_ADD, fourth, In(word));
-        program.load(BPF_B, word, (fourth, MIRROR_PORTS)).jump_if((word, BPF_JEQ, Number(0)), other);
+        program.set_sum(fourth, board, ports).compute(BPF_ADD, fourth, In(word));
+        program.load(BPF_B, word, (fourth, 0)).jump_if((word, BPF_JEQ, Number(0)), other);
         recall_silence(program, (data, addresses_at), each, mirror);
         // The addresses and ports lie in the frame as they do in a `struct bpf_sock_tuple`.
         program.set_sum(second, data, addresses_at.into()).set(first, In(FRAME));

@@ -24,6 +24,8 @@ pub const ENTRY_BYTES: usize = 16;
 pub const FIRST_ENTRY: usize = CHUNK_BYTES - 2 * ENTRY_BYTES;
 /// The gate's notes lie above the length.
 pub const NOTES_SHIFT: i32 = 12;
+/// Where a lane's head has its chunk's bytes of frames.
+pub const USED_SHIFT: i32 = 16;
 /// A frame's place has 32 bits.
 const MOST_CHUNKS: usize = (1 << 32) / CHUNK_BYTES;
 const PREFETCH_ENTRIES: usize = 48;
@@ -36,19 +38,18 @@ pub mod entry {
     pub const LEN_AND_NOTES: i16 = 14;
 }
 
-/// Places in a lane's state. The reader looks at the first two.
+/// Places in a lane's state. The reader looks at the first three.
 pub mod state {
-    /// The chunk's number in the upper half, and in the lower how many frames are complete in it.
+    /// The chunk's number in the upper half. Below are its bytes of frames, and where its next entry belongs.
     pub const HEAD: i16 = 0;
+    pub const CHUNK: i16 = if cfg!(target_endian = "little") { HEAD + 4 } else { HEAD };
     pub const DROPS: i16 = 8;
-    pub const CHUNK: i16 = 16;
-    pub const SPARE: i16 = 20;
-    /// Where the chunk's next entry belongs.
-    pub const PLACE: i16 = 24;
-    /// The chunk's bytes of frames.
-    pub const USED: i16 = 26;
+    /// How many chunks it has taken from the pool.
+    pub const TAKEN: i16 = 16;
+    pub const NEXT_HEAD: i16 = 24;
     pub const WIRE_LEN: i16 = 32;
     pub const KEPT: i16 = 36;
+    pub const SPARE: i16 = 40;
 }
 
 pub struct Pool {
@@ -71,20 +72,17 @@ impl Pool {
             (Arc::new(chunks.mapped(count * CHUNK_BYTES)?), states.mapped(state_bytes)?);
         // Each lane begins in the chunk that has its CPU's number.
         for cpu in 0..cpus {
-            let word = |at: i16| state_memory.word(cpu * CPU_BYTES + at as usize);
-            word(state::HEAD).store((cpu as u64) << 32, Ordering::Relaxed);
-            for (at, bytes) in [
-                (state::CHUNK, &(cpu as u32).to_ne_bytes()[..]),
-                (state::PLACE, &(FIRST_ENTRY as u16).to_ne_bytes()),
-            ] {
-                let mut whole = [0; 8];
-                whole[..bytes.len()].copy_from_slice(bytes);
-                word(at).store(u64::from_ne_bytes(whole), Ordering::Relaxed);
-            }
+            state_memory
+                .word(cpu * CPU_BYTES + state::HEAD as usize)
+                .store(first_head(cpu), Ordering::Relaxed);
         }
         (cpus..count).rev().try_for_each(|chunk| free.push(chunk as u32))?;
         Ok(Pool { chunks, memory, free, states, state_memory })
     }
+}
+
+fn first_head(cpu: usize) -> u64 {
+    (cpu as u64) << 32 | FIRST_ENTRY as u64
 }
 
 pub struct Lane {
@@ -101,6 +99,7 @@ pub struct Lane {
     head: u64,
     settled_ns: u64,
     drops: u64,
+    taken: u64,
     /// How far the wall clock is ahead of the stamps'.
     offset_ns: u64,
     progress: Progress,
@@ -115,9 +114,10 @@ impl Lane {
             count: 0,
             latest_ns: 0,
             held: VecDeque::new(),
-            head: (cpu as u64) << 32,
+            head: first_head(cpu),
             settled_ns: 0,
             drops: 0,
+            taken: 0,
             offset_ns: 0,
             progress: Progress::default(),
         }
@@ -129,11 +129,18 @@ impl Lane {
         self.offset_ns = offset_ns;
         self.settled_ns =
             board.busy_since(self.cpu).map_or(now_ns, |stamp_ns| stamp_ns.wrapping_add(offset_ns));
-        let state = self.cpu * CPU_BYTES;
-        let read = |at: i16| self.pool.state_memory.word(state + at as usize).load(Ordering::Acquire);
-        let drops = read(state::DROPS);
-        self.head = read(state::HEAD);
+        let drops = self.read(state::DROPS);
+        (self.head, self.taken) = (self.read(state::HEAD), self.read(state::TAKEN));
         drops - std::mem::replace(&mut self.drops, drops)
+    }
+
+    /// How many it has taken since the last look.
+    pub fn new_chunks(&self) -> usize {
+        (self.read(state::TAKEN) - self.taken) as usize
+    }
+
+    fn read(&self, at: i16) -> u64 {
+        self.pool.state_memory.word(self.cpu * CPU_BYTES + at as usize).load(Ordering::Acquire)
     }
 }
 
@@ -149,7 +156,8 @@ impl FrameRing for Lane {
                 (self.chunk as usize * CHUNK_BYTES, self.chunk == (self.head >> 32) as u32);
             let link = || memory.word(start + FIRST_ENTRY + ENTRY_BYTES).load(Ordering::Relaxed);
             let end = if is_last { self.head } else { link() };
-            let (left, mut latest_ns) = ((end as u32 - self.count) as usize, self.latest_ns);
+            let (left, mut latest_ns) =
+                ((FIRST_ENTRY - usize::from(end as u16)) / ENTRY_BYTES - self.count as usize, self.latest_ns);
             let taken = left.min(most_frames);
             for number in (self.count as usize..).take(taken) {
                 let at = start + FIRST_ENTRY - number * ENTRY_BYTES;

@@ -49,24 +49,39 @@ pub fn load_bounds(program: &mut Program, [data, end]: [Register; 2]) -> &mut Pr
     program.load(BPF_W, data, (FRAME, 0)).load(BPF_W, end, (FRAME, 4))
 }
 
-/// Sets [`KEPT`], which may exceed the frame's length.
-pub fn measure(program: &mut Program) {
-    let [unusual, done, mut ethernet, mut guessed] = program.labels();
+/// Sets [`KEPT`], which may exceed the frame's length. Only the way of plain TCP lies in line.
+pub fn measure(program: &mut Program) -> &mut Program {
+    let [unusual, done, start] = program.labels();
     load_bounds(program, [NEXT, END]).set(KEPT, Number(0));
-    let mut walk = Walk { program, unusual, done };
+    let (mut ethernet, mut guessed) = (start, program.labels::<1>()[0]);
     for depth in 0..=MOST_TUNNELS {
-        let [v4, v6, payload] = walk.program.labels();
-        walk.link(ethernet, [v4, v6]);
-        walk.guess(guessed, [v4, v6]);
-        walk.ip([v4, v6], payload);
-        walk.program.place(payload);
-        if depth < MOST_TUNNELS {
-            [ethernet, guessed] = walk.program.labels();
-            walk.udp(ethernet, guessed);
-            walk.erspan(ethernet);
+        let [v4, v6, payload, wrapped, level] = program.labels();
+        let [inner_ethernet, inner_guessed] = program.labels();
+        let plain = |program: &mut Program| {
+            let mut walk = Walk { program, unusual, done };
+            walk.ethernet(ethernet, [v4, v6], wrapped);
+            walk.ip([v4, v6], payload);
+        };
+        if depth == 0 {
+            plain(program);
         }
+        program.aside(level, |program| {
+            if depth > 0 {
+                plain(program);
+            }
+            let mut walk = Walk { program, unusual, done };
+            walk.tags_and_labels(wrapped, [v4, v6]);
+            walk.guess(guessed, [v4, v6]);
+            walk.program.place(payload);
+            if depth < MOST_TUNNELS {
+                walk.udp(inner_ethernet, inner_guessed);
+                walk.erspan(inner_ethernet);
+            }
+            walk.program
+        });
+        (ethernet, guessed) = (inner_ethernet, inner_guessed);
     }
-    program.place(unusual).set(KEPT, Number(OTHER_BYTES as i32)).place(done);
+    program.aside(unusual, |program| program.set(KEPT, Number(OTHER_BYTES as i32)).jump(done)).place(done)
 }
 
 struct Walk<'a> {
@@ -86,20 +101,30 @@ impl Walk<'_> {
         self.program.jump_if((WORD, BPF_JNE, be16(value)), self.unusual);
     }
 
-    /// Steps over Ethernet, tags and labels. It goes on only after labels.
-    fn link(&mut self, start: Label, [v4, v6]: [Label; 2]) {
+    /// Steps over a header that ends in an EtherType. It goes on unless that is IP's, and has it in `WORD`.
+    fn typed(&mut self, len: i32, [v4, v6]: [Label; 2]) -> &mut Program {
+        skip(self.need(len).load(BPF_H, WORD, (NEXT, len as i16 - 2)), len);
+        self.program.jump_if((WORD, BPF_JEQ, be16(libc::ETH_P_IP as u16)), v4);
+        self.program.jump_if((WORD, BPF_JEQ, be16(libc::ETH_P_IPV6 as u16)), v6)
+    }
+
+    fn ethernet(&mut self, start: Label, versions: [Label; 2], wrapped: Label) {
+        self.program.place(start);
+        self.typed(14, versions).jump(wrapped);
+    }
+
+    /// It goes on only after labels.
+    fn tags_and_labels(&mut self, start: Label, versions: [Label; 2]) {
         let [labels, last] = self.program.labels();
         self.program.place(start);
         for tags in 0..=MOST_TAGS {
-            let len = if tags == 0 { 14 } else { 4 };
-            skip(self.need(len).load(BPF_H, WORD, (NEXT, len as i16 - 2)), len);
-            for (kind, label) in [(libc::ETH_P_IP, v4), (libc::ETH_P_IPV6, v6), (libc::ETH_P_MPLS_UC, labels)]
-            {
-                self.program.jump_if((WORD, BPF_JEQ, be16(kind as u16)), label);
+            self.program.jump_if((WORD, BPF_JEQ, be16(libc::ETH_P_MPLS_UC as u16)), labels);
+            if tags < MOST_TAGS {
+                self.program.unless((WORD, BPF_JEQ, be16(libc::ETH_P_8021Q as u16)), |program| {
+                    program.jump_if((WORD, BPF_JNE, be16(libc::ETH_P_8021AD as u16)), self.unusual)
+                });
+                self.typed(4, versions);
             }
-            self.program.unless((WORD, BPF_JEQ, be16(libc::ETH_P_8021Q as u16)), |program| {
-                program.jump_if((WORD, BPF_JNE, be16(libc::ETH_P_8021AD as u16)), self.unusual)
-            });
         }
         self.program.jump(self.unusual).place(labels);
         for _ in 0..MOST_LABELS {
@@ -114,9 +139,14 @@ impl Walk<'_> {
         const MOST_TRAILER_BYTES: i32 = 32;
         self.program.place(start);
         self.need(20).load(BPF_H, WORD, (NEXT, 12));
-        BEFORE_IP
-            .iter()
-            .for_each(|&kind| _ = self.program.jump_if((WORD, BPF_JEQ, be16(kind)), self.unusual));
+        // The types begin with few different bytes, which one word can stand for.
+        let starts = BEFORE_IP.iter().fold(0, |starts, kind| starts | 1 << (kind >> 8 & 63));
+        self.program.load(BPF_B, OTHER, (NEXT, 12)).compute(BPF_AND, OTHER, Number(63));
+        self.program.set_wide(RESULT, starts).compute(BPF_RSH, RESULT, In(OTHER));
+        self.program.rarely((RESULT, BPF_JSET, Number(1)), |program| {
+            let is_typed = |kind: &u16| (WORD, BPF_JEQ, be16(*kind));
+            BEFORE_IP.iter().map(is_typed).fold(program, |program, test| program.jump_if(test, self.unusual))
+        });
         self.program.load(BPF_B, WORD, (NEXT, 0)).compute(BPF_RSH, WORD, Number(4));
         for (version, label) in [4, 6].into_iter().zip(versions) {
             self.program.unless((WORD, BPF_JNE, Number(version)), |program| {

@@ -21,12 +21,15 @@ pub(super) use self::gate::LEASE;
 use self::gate::SEATS;
 use self::keeper::Keeper;
 pub(super) use self::lane::Lane;
-use self::lane::Pool;
+use self::lane::{CHUNK_BYTES, Pool};
 pub(super) use self::port::Port;
 use self::seat::Seat;
 pub(super) use self::seat::is_any_taken as has_agents;
 use super::clock::clock_offset_ns;
 use super::mapping::Mapping;
+
+/// About what a frame takes in the pool.
+pub(super) const FRAME_BYTES: usize = 100;
 
 /// One agent's capture of what a port receives.
 pub(super) struct Xdp {
@@ -72,6 +75,11 @@ impl Xdp {
         // The first may only have been on their way when the gate came.
         self.is_bypassed |= bypassed > 0 && self.began.elapsed() > Duration::from_secs(1);
         (dropped + bypassed, before_ns != self.offset_ns)
+    }
+
+    /// About how many frames have come since the last look.
+    pub fn new_frames(&self) -> usize {
+        self.lanes.iter().map(Lane::new_chunks).sum::<usize>() * CHUNK_BYTES / FRAME_BYTES
     }
 
     /// Whether frames reach the port behind the gate.
