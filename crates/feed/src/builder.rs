@@ -13,7 +13,7 @@ use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
 use crate::darkness::Routine;
-use crate::mirror_order::{HeldPacket, MirrorOrder};
+use crate::mirror_order::{Due, HeldPacket, MirrorOrder};
 use crate::overlay::Overlay;
 use crate::sources::Sources;
 use crate::{GapLog, Loss, Round, Witness};
@@ -301,13 +301,12 @@ impl<C: Cutter> FeedBuilder<C> {
         let time = frame.time;
         self.release_due(time);
         let packet = self.cutter.next_place();
-        let outcome = self.parser.walk_into(frame, packet);
+        let outcome = self.parser.find_way(frame, packet);
         let is_hosts = notes.is_hosts || frame.is_marked_as_hosts();
         let plain = if is_hosts { TrafficSource::Host } else { TrafficSource::Port };
         let mut source = self.parser.way().source().unwrap_or(plain);
         if is_hosts && source == TrafficSource::Tunnels {
-            let (is_sent, inner) =
-                (notes.is_sent || frame.is_outgoing(), outcome.ok().map(|()| packet.packet(time)));
+            let (is_sent, inner) = (notes.is_sent || frame.is_outgoing(), outcome.ok().map(|()| &*packet));
             // A damaged frame must count against the tunnels, whoever has sent it.
             if self.overlay.handle_frame(frame, is_sent, inner) && outcome != Err(Skip::Malformed) {
                 source = TrafficSource::Host;
@@ -436,8 +435,7 @@ impl<C: Cutter> FeedBuilder<C> {
 
     /// Gives the cutter the packets that wait to be put in order. No later frame will end a silence.
     pub fn flush(&mut self) {
-        let frames = self.mirror_order.flush();
-        self.release(frames);
+        self.release(Due::All);
         self.sources.flush();
         self.declare_darkness();
         self.gaps.vouch(Witness::Darkness, CaptureTime::MAX);
@@ -445,22 +443,24 @@ impl<C: Cutter> FeedBuilder<C> {
 
     #[inline(always)]
     fn release_due(&mut self, now: CaptureTime) {
-        if self.mirror_order.released().is_some() {
-            let frames = self.mirror_order.poll(now);
-            self.release(frames);
+        if let Some(due) = self.mirror_order.due(now) {
+            self.release(due);
         }
     }
 
     #[inline(never)]
-    fn release(&mut self, frames: Vec<HeldPacket>) {
-        for HeldPacket { packet, time, lost_since, slack, .. } in frames {
+    fn release(&mut self, due: Due) {
+        let mut order = std::mem::take(&mut self.mirror_order);
+        order.release(due, |&HeldPacket { ref packet, time, lost_since, slack, .. }| {
             if let Some(since) = lost_since {
                 self.lose_frames(since, time);
             }
             packet.iter().for_each(|packet| self.accept(packet, time, slack));
-        }
+        });
+        self.mirror_order = order;
     }
 
+    #[inline(always)]
     fn accept(&mut self, packet: &Parsed, time: CaptureTime, slack: Slack) {
         self.cutter.push_parsed(packet, time);
         if slack != Slack::NONE {

@@ -22,6 +22,7 @@ mod round;
 mod sides;
 mod sources;
 mod switch_clock;
+mod watches;
 
 pub use ahead::{ParsedAhead, PlainStretch};
 pub use builder::{FeedBuilder, ParseCounters};

@@ -3,9 +3,11 @@
 //! While such frames come, all of the tap's packets wait here. They leave in the order of their session's sequence
 //! numbers, and with the delay taken off that the switch's timestamps show. A number that never comes is a loss.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use crosstap_packet::{Erspan, MirrorSession, Parsed};
+use crosstap_packet::{Erspan, MirrorSession, Parsed, prefetch_bytes};
 use crosstap_slice::Slack;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
@@ -43,6 +45,13 @@ pub(super) struct HeldPacket {
     is_restamped: bool,
 }
 
+/// The frames that are to leave.
+#[derive(Clone, Copy)]
+pub(super) enum Due {
+    All,
+    Before { time: CaptureTime, now: CaptureTime },
+}
+
 #[derive(Default)]
 pub(super) struct MirrorOrder {
     sessions: BTreeMap<MirrorSession, Vec<Counter>>,
@@ -65,6 +74,7 @@ impl MirrorOrder {
     }
 
     /// Takes a frame. `is_lost` says that it may have held a packet that could not be read.
+    #[inline(always)]
     pub fn push(
         &mut self,
         time: CaptureTime,
@@ -89,12 +99,15 @@ impl MirrorOrder {
             slack: if ticks.is_some() { Slack { earlier: HOLD, later: HOLD } } else { slack },
             is_restamped: false,
         };
-        let Some(erspan) = erspan else { return self.others.held.push_back(frame) };
+        let Some(erspan) = erspan else { return self.others.add_last(frame) };
         self.released.get_or_insert(time.saturating_sub(HOLD));
         self.last_mirrored = time;
         let counters = self.sessions.entry(erspan.session).or_default();
-        let distances = counters.iter().map(|counter| counter.distance(erspan.number, &frame));
-        let nearest = distances.zip(0..).filter_map(|(distance, at)| Some((distance?, at))).min();
+        let mut nearest = None;
+        for (at, counter) in counters.iter().enumerate() {
+            let own = counter.distance(erspan.number, &frame).map(|distance| (distance, at));
+            nearest = nearest.into_iter().chain(own).min();
+        }
         if let Some((_, at)) = nearest {
             return counters[at].insert(erspan, frame);
         }
@@ -104,44 +117,56 @@ impl MirrorOrder {
             counters.retain(|counter| !counter.held.is_empty());
         }
         match counters.len() {
-            MAX_COUNTERS => self.others.held.push_back(frame),
+            MAX_COUNTERS => self.others.add_last(frame),
             _ => counters.push_mut(Counter::new(erspan.number)).insert(erspan, frame),
         }
     }
 
-    /// The frames that have waited long enough at `now`, in time order.
+    /// Which frames have waited long enough at `now`.
     #[inline(always)]
-    pub fn poll(&mut self, now: CaptureTime) -> Vec<HeldPacket> {
-        match self.released {
-            None => Vec::new(),
-            Some(_) if now.saturating_since(self.last_mirrored) >= HOLD => self.flush(),
-            Some(_) if self.held >= MAX_HELD => self.release(self.half_full.saturating_add(MICROSECOND), now),
-            Some(released) if now.saturating_since(released) >= HOLD + ROUND => self.release(now - HOLD, now),
-            Some(_) => Vec::new(),
+    pub fn due(&self, now: CaptureTime) -> Option<Due> {
+        let released = self.released?;
+        match () {
+            _ if now.saturating_since(self.last_mirrored) >= HOLD => Some(Due::All),
+            _ if self.held >= MAX_HELD => {
+                Some(Due::Before { time: self.half_full.saturating_add(MICROSECOND), now })
+            }
+            _ if now.saturating_since(released) >= HOLD + ROUND => {
+                Some(Due::Before { time: now - HOLD, now })
+            }
+            _ => None,
         }
     }
 
-    /// All the frames.
-    pub fn flush(&mut self) -> Vec<HeldPacket> {
-        let frames = self.release(CaptureTime::MAX, CaptureTime::ZERO);
-        self.released = None;
-        frames
-    }
-
-    #[inline(never)]
-    fn release(&mut self, before: CaptureTime, now: CaptureTime) -> Vec<HeldPacket> {
-        let mut frames = Vec::new();
-        for counter in self.sessions.values_mut().flatten().chain([&mut self.others]) {
-            counter.set_times();
-            counter.release(before, &mut frames);
+    /// Gives them to `each` in time order.
+    pub fn release(&mut self, due: Due, mut each: impl FnMut(&HeldPacket)) {
+        let (before, now) = match due {
+            Due::All => (CaptureTime::MAX, CaptureTime::ZERO),
+            Due::Before { time, now } => (time, now),
+        };
+        let mut counters = Vec::from_iter(self.sessions.values_mut().flatten().chain([&mut self.others]));
+        counters.iter_mut().for_each(|counter| counter.set_times());
+        let firsts =
+            counters.iter().zip(0..).filter_map(|(counter, at)| Some(Reverse((counter.first(before)?, at))));
+        let mut firsts = BinaryHeap::<Reverse<(_, usize)>>::from_iter(firsts);
+        while let Some(mut earliest) = firsts.peek_mut() {
+            let Reverse((first, at)) = &mut *earliest;
+            counters[*at].release_first(&mut each);
+            self.held -= 1;
+            match counters[*at].first(before) {
+                Some(next) => *first = next,
+                None => _ = PeekMut::pop(earliest),
+            }
         }
-        frames.sort_by_key(|frame| (frame.time, frame.turn));
+        counters
+            .iter_mut()
+            .filter(|counter| counter.held.is_empty())
+            .for_each(|counter| counter.held.shrink_to_fit());
         if self.sessions.len() > MAX_SESSIONS {
             self.sessions.retain(|_, counters| counters.iter().any(|counter| !counter.held.is_empty()));
         }
-        self.held -= frames.len();
-        (self.released, self.half_full) = (self.released.max(Some(before)), now);
-        frames
+        self.released = self.released.max(Some(before)).filter(|_| !matches!(due, Due::All));
+        self.half_full = now;
     }
 }
 
@@ -153,6 +178,8 @@ struct Counter {
     numbers: Option<MirrorNumbers>,
     clock: Option<SwitchClock>,
     last: CaptureTime,
+    /// A frame that waits may have a switch's timestamp, or have come out of turn. Otherwise each keeps its own time.
+    needs_times: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -178,6 +205,7 @@ impl Counter {
     }
 
     /// How far a frame's number is from the highest. `None` if this counter cannot have given it.
+    #[inline(always)]
     fn distance(&self, number: Option<u32>, frame: &HeldPacket) -> Option<u64> {
         let Some((numbers, number)) = self.numbers.zip(number) else {
             return (self.numbers.is_none() && number.is_none()).then_some(0);
@@ -196,6 +224,7 @@ impl Counter {
         (fits && distance < MAX_LEAP).then_some(distance)
     }
 
+    #[inline(always)]
     fn insert(&mut self, erspan: Erspan, mut frame: HeldPacket) {
         self.last = frame.arrival;
         if let Some((ticks, granularity)) = erspan.stamp {
@@ -211,13 +240,24 @@ impl Counter {
         match self.held.back() {
             Some(last) if last.number > frame.number => {
                 self.held.insert(self.held.partition_point(|held| held.number <= frame.number), frame);
+                self.needs_times = true;
             }
-            _ => self.held.push_back(frame),
+            _ => self.add_last(frame),
         }
+    }
+
+    #[inline(always)]
+    fn add_last(&mut self, frame: HeldPacket) {
+        self.needs_times |=
+            frame.ticks.is_some() || self.held.back().is_some_and(|last| last.arrival > frame.arrival);
+        prefetch_later(self.held.push_back_mut(frame));
     }
 
     /// Gives each frame its time by all that has arrived so far, and leaves them in time order.
     fn set_times(&mut self) {
+        if !self.needs_times {
+            return;
+        }
         let reading = |frame: &HeldPacket| Some(FrameTimes { arrival: frame.arrival, ticks: frame.ticks? });
         let readings = self.held.iter().filter_map(reading);
         let delays = self.clock.as_mut().and_then(|clock| clock.calibrate(readings, HOLD));
@@ -241,25 +281,36 @@ impl Counter {
         if !is_numbered {
             self.held.make_contiguous().sort_by_key(|frame| (frame.time, frame.turn));
         }
+        self.needs_times = self.held.iter().any(|frame| frame.ticks.is_some() || frame.time != frame.arrival);
     }
 
-    fn release(&mut self, before: CaptureTime, out: &mut Vec<HeldPacket>) {
-        while let Some(mut frame) =
-            self.held.pop_front_if(|frame| frame.time < before || before == CaptureTime::MAX)
-        {
-            if let Some(numbers) = &mut self.numbers
-                && let Some((last, last_time)) = numbers.released.replace((frame.number, frame.time))
-                && frame.number > last + 1
-            {
-                frame.lost_since = Some(last_time);
-            }
-            if let Some(packet) = frame.packet.as_mut().filter(|_| frame.is_restamped) {
-                packet.row.mark_restamped();
-            }
-            out.push(frame);
-        }
-        if self.held.is_empty() {
-            self.held.shrink_to_fit();
-        }
+    /// The time and turn of its first frame, if that is from `before` a time.
+    #[inline(always)]
+    fn first(&self, before: CaptureTime) -> Option<(CaptureTime, u64)> {
+        let first = self.held.front().filter(|frame| frame.time < before || before == CaptureTime::MAX)?;
+        Some((first.time, first.turn))
     }
+
+    #[inline(always)]
+    fn release_first(&mut self, each: impl FnOnce(&HeldPacket)) {
+        let frame = &mut self.held[0];
+        prefetch_later(frame);
+        if let Some(numbers) = &mut self.numbers
+            && let Some((last, last_time)) = numbers.released.replace((frame.number, frame.time))
+            && frame.number > last + 1
+        {
+            frame.lost_since = Some(last_time);
+        }
+        if let Some(packet) = frame.packet.as_mut().filter(|_| frame.is_restamped) {
+            packet.row.mark_restamped();
+        }
+        each(frame);
+        self.held.pop_front();
+    }
+}
+
+/// The frames that wait do not fit the processor's cache.
+#[inline(always)]
+fn prefetch_later(frame: &HeldPacket) {
+    prefetch_bytes(std::ptr::from_ref(frame).wrapping_add(16).cast(), size_of::<HeldPacket>());
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use crosstap_packet::{Frame, Packet};
+use crosstap_packet::{Frame, Packet, Parsed};
 
 /// Of each kind. What is sent to further addresses passes for a mirror's.
 const MOST_ADDRESSES: usize = 1024;
@@ -20,9 +20,13 @@ pub(super) struct Overlay {
 
 impl Overlay {
     /// Takes a tunnel's frame that the host has sent, or else is sent. Returns whether it is the host's own traffic.
-    pub fn handle_frame(&mut self, frame: &Frame, is_sent: bool, packet: Option<Packet>) -> bool {
+    #[inline]
+    pub fn handle_frame(&mut self, frame: &Frame, is_sent: bool, packet: Option<&Parsed>) -> bool {
+        if !is_sent && self.peers.is_empty() && self.addresses.is_empty() {
+            return false;
+        }
         let address = |of_sender: bool| {
-            let Packet { key, segment } = packet?;
+            let Packet { key, segment } = packet?.packet(frame.time);
             Some(key.address_and_port(if of_sender { segment.sender } else { segment.sender.other() }).0)
         };
         if is_sent {

@@ -16,6 +16,7 @@ use super::destinations::Destinations;
 use crate::darkness::{DARK, Darkness, Routine, Verdict};
 use crate::lost_parts::LostParts;
 use crate::sides::Sides;
+use crate::watches::Watches;
 
 /// Each takes 8 KiB. Any further mirrors are watched only as a part of all tunnels.
 const MAX_MIRRORS: usize = 256;
@@ -27,7 +28,7 @@ pub(super) struct Sources {
     /// The tap's sorter notes every packet anyway. So the port needs its own activity only once the host has had a packet,
     /// or a packet has been held back.
     port_activity: Option<Box<Activity>>,
-    others: BTreeMap<TrafficSource, Box<(Darkness, Activity)>>,
+    others: Watches,
     /// The last tunnelled packet came in a tunnel that may be traffic on the mirrored link.
     tunnels_may_be_traffic: bool,
     /// The sources that have had no packet since an unreadable frame, and until when their other frames show nothing.
@@ -52,7 +53,7 @@ impl Sources {
         Sources {
             port: Darkness::new(),
             port_activity: None,
-            others: BTreeMap::new(),
+            others: Watches::default(),
             tunnels_may_be_traffic: false,
             unreadable: BTreeMap::new(),
             destinations: Destinations::default(),
@@ -114,7 +115,7 @@ impl Sources {
         }
         // A control frame shows that a link which carried tunnels is only drained.
         if packet.is_none() && self.tunnels_may_be_traffic && !frame.may_be_hosts_talk() {
-            let known = self.others.keys().copied();
+            let known = self.others.iter().map(|(source, _)| source);
             let tunnels = known
                 .filter(|source| matches!(source, TrafficSource::Tunnels | TrafficSource::Tunnel { .. }));
             Vec::from_iter(tunnels).into_iter().for_each(|source| self.vouch(source, time, None, false));
@@ -138,11 +139,12 @@ impl Sources {
         if !self.destinations.are_several {
             return Some(TrafficSource::Tunnel { sender });
         }
-        self.others.retain(|source, _| !matches!(source, TrafficSource::Tunnel { .. }));
+        self.others.forget_senders();
         None
     }
 
     /// Takes a frame of a source other than the port. Unless it `may_add`, only a known source is heeded.
+    #[inline(always)]
     pub fn vouch(
         &mut self,
         source: TrafficSource,
@@ -150,16 +152,11 @@ impl Sources {
         packet: Option<&Parsed>,
         may_add: bool,
     ) {
-        let found =
-            if may_add { Some(self.watch(source)) } else { self.others.get_mut(&source).map(Box::as_mut) };
+        let found = if may_add { Some(self.others.get_or_add(source)) } else { self.others.get_mut(source) };
         let Some((darkness, activity)) = found else { return };
         let dark = darkness.handle_frame(time, packet.is_some(), || activity);
         packet.into_iter().for_each(|packet| activity.handle_packet(packet, time));
         self.gaps.extend(dark);
-    }
-
-    fn watch(&mut self, source: TrafficSource) -> &mut (Darkness, Activity) {
-        self.others.entry(source).or_insert_with(|| Box::new((Darkness::new(), Activity::default())))
     }
 
     /// Takes a frame that vouches for the port. `activity` holds the tap's packets before it.
@@ -203,7 +200,7 @@ impl Sources {
     ) {
         self.port.pass_frames(last);
         self.note_port_packets(packets);
-        if let Some(host) = self.others.get_mut(&TrafficSource::Host) {
+        if let Some(host) = self.others.get_mut(TrafficSource::Host) {
             host.0.pass_frames(last);
         }
     }
@@ -218,12 +215,12 @@ impl Sources {
         let (has_packets, has_others) = (packets.len() > 0, packets.len() < stretch.frames.len());
         let packets = packets.map(|packet| (packet, first + Micros::from_narrow(packet.row.time())));
         let needs_senders = stretch.is_tunnelled
-            && (self.destinations.may_be_one() || self.others.contains_key(&TrafficSource::HostsTunnels));
+            && (self.destinations.may_be_one() || self.others.get(TrafficSource::HostsTunnels).is_some());
         if needs_senders || !stretch.is_routine(self.routine()) {
             return false;
         }
         if stretch.is_tunnelled {
-            let tunnels = self.others.get_mut(&TrafficSource::Tunnels).map(Box::as_mut);
+            let tunnels = self.others.get_mut(TrafficSource::Tunnels);
             let Some((watch, activity)) = tunnels.filter(|(watch, _)| stretch.is_routine(watch.routine()))
             else {
                 return false;
@@ -241,7 +238,7 @@ impl Sources {
     /// As [`at`](Self::at), but quick enough for every frame. What it says of sources other than the port may be a little old.
     #[inline(always)]
     pub fn at_frame<'a>(&mut self, now: CaptureTime, activity: impl FnOnce() -> &'a Activity) -> Verdict {
-        if !self.others.is_empty() && now.saturating_since(self.review.0) >= REVIEW {
+        if self.others.len() > 0 && now.saturating_since(self.review.0) >= REVIEW {
             return self.at(now, activity());
         }
         let port = match self.port.in_routine(now) {
@@ -256,7 +253,7 @@ impl Sources {
     pub fn at(&mut self, now: CaptureTime, activity: &Activity) -> Verdict {
         self.excuse_host(now);
         let (activity, mut others) = (self.port_activity.as_deref().unwrap_or(activity), Verdict::SOUND);
-        for (darkness, activity) in self.others.values_mut().map(Box::as_mut) {
+        for (_, (darkness, activity)) in self.others.iter_mut() {
             others = others.and(darkness.at(now, || activity), &mut self.gaps);
         }
         self.review = (now, others);
@@ -268,12 +265,12 @@ impl Sources {
         let has_crowd = |source: &TrafficSource| match *source {
             TrafficSource::Host => self.port.has_crowd(now),
             TrafficSource::HostInterface(number) => {
-                self.others.get(&TrafficSource::Interface(number)).is_some_and(|other| other.0.has_crowd(now))
+                self.others.get(TrafficSource::Interface(number)).is_some_and(|other| other.0.has_crowd(now))
             }
             _ => false,
         };
-        for source in Vec::from_iter(self.others.keys().copied().filter(has_crowd)) {
-            let (darkness, activity) = self.watch(source);
+        for source in Vec::from_iter(self.others.iter().map(|(source, _)| source).filter(has_crowd)) {
+            let (darkness, activity) = self.others.get_or_add(source);
             darkness.forgive(now, activity);
         }
     }
@@ -283,7 +280,7 @@ impl Sources {
         activity: &'a Activity,
     ) -> impl Iterator<Item = (TrafficSource, &'a mut Darkness, &'a Activity)> {
         let port = (TrafficSource::Port, &mut self.port, self.port_activity.as_deref().unwrap_or(activity));
-        self.others.iter_mut().map(|(&source, other)| (source, &mut other.0, &other.1)).chain([port])
+        self.others.iter_mut().map(|(source, other)| (source, &mut other.0, &other.1)).chain([port])
     }
 
     /// The sources whose silence is darkness, and [`TrafficSource::Any`] if one is dark at this time.
@@ -312,7 +309,7 @@ impl Sources {
         if !earlier.is_subset(sources) {
             self.forgive(self.review.0, activity);
         }
-        if self.others.get(&TrafficSource::Tunnels).is_none_or(|tunnels| tunnels.0.first_frame.is_none()) {
+        if self.others.get(TrafficSource::Tunnels).is_none_or(|tunnels| tunnels.0.first_frame.is_none()) {
             self.tunnels_may_be_traffic = sources.contains(&TrafficSource::Tunnels)
                 && !sources.iter().any(|source| {
                     matches!(source, TrafficSource::Mirror { .. } | TrafficSource::HostsTunnels)
@@ -332,7 +329,7 @@ impl Sources {
                 TrafficSource::Any if sources.len() > 1 => continue,
                 TrafficSource::Tunnel { .. } if self.destinations.are_several => continue,
                 TrafficSource::Port | TrafficSource::Any => &mut self.port,
-                _ => &mut self.watch(source).0,
+                _ => &mut self.others.get_or_add(source).0,
             };
             let dark = darkness.inherit(began, was_dark);
             self.gaps.extend(dark);
@@ -354,7 +351,7 @@ impl Sources {
             )
         };
         let mirrors = self.others.iter_mut().filter(|(source, _)| is_mirror(source));
-        let mirrors = mirrors.map(|(&source, other)| (source, &mut other.1.both_ways));
+        let mirrors = mirrors.map(|(source, other)| (source, &mut other.1.both_ways));
         self.lost_parts.review(window.start, (self.sides.all(), is_symmetric), mirrors);
         let whole = self.both_ways(activity).lost_until(window.end);
         // A part that has gone with the whole tap's direction is no loss of its own.
@@ -379,7 +376,7 @@ impl Sources {
     /// Takes the sources that are dark or drained at this time for ones that never were busy.
     pub fn forgive(&mut self, now: CaptureTime, activity: &mut Activity) {
         self.both_ways(activity).forgive();
-        self.others.values_mut().for_each(|other| other.1.both_ways.forgive());
+        self.others.iter_mut().for_each(|(_, other)| other.1.both_ways.forgive());
         self.sides.forgive();
         self.lost_parts = LostParts::default();
         self.all(activity).for_each(|(_, darkness, activity)| darkness.forgive(now, activity));
@@ -387,20 +384,20 @@ impl Sources {
 
     /// Says that no frame will come to show that a source's return has lasted.
     pub fn flush(&mut self) {
-        let others = self.others.values().map(|other| &other.0);
+        let others = self.others.iter().map(|(_, other)| &other.0);
         self.gaps.extend(others.chain([&self.port]).filter_map(Darkness::unended));
     }
 
     /// For each source that a frame has vouched for, the time from the first such frame to the last.
     pub fn spans(&self) -> impl Iterator<Item = (TrafficSource, Range<CaptureTime>)> {
-        let others = self.others.iter().map(|(&source, other)| (source, &other.0));
+        let others = self.others.iter().map(|(source, other)| (source, &other.0));
         let all = others.chain([(TrafficSource::Port, &self.port)]);
         all.filter_map(|(source, darkness)| Some((source, darkness.first_frame?..darkness.last_frame)))
     }
 
     /// The starts of those. Senders that are no longer watched by themselves count as a part of all tunnels.
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
-        let tunnels = self.others.get(&TrafficSource::Tunnels).filter(|_| self.destinations.are_several);
+        let tunnels = self.others.get(TrafficSource::Tunnels).filter(|_| self.destinations.are_several);
         let senders = self.inherited.iter().filter(|source| matches!(source, TrafficSource::Tunnel { .. }));
         let senders = senders.filter_map(move |&sender| Some((sender, tunnels?.0.first_frame?)));
         self.spans().map(|(source, span)| (source, span.start)).chain(senders)

@@ -17,7 +17,24 @@ pub struct Erspan {
 
 /// A mirror's outer addresses and session ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct MirrorSession(Addresses, pub(crate) u16);
+pub struct MirrorSession {
+    pub(crate) id: u16,
+    is_v6: bool,
+    /// As numbers, they are quick to copy and compare.
+    addresses: [u64; 4],
+}
+
+impl MirrorSession {
+    #[inline(always)]
+    fn new(addresses: Addresses, id: u16) -> MirrorSession {
+        match addresses {
+            Addresses::V4(both) => {
+                MirrorSession { id, is_v6: false, addresses: [bytemuck::cast(both), 0, 0, 0] }
+            }
+            Addresses::V6(both) => MirrorSession { id, is_v6: true, addresses: bytemuck::cast(both) },
+        }
+    }
+}
 
 /// The unit of a switch's timestamps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +63,7 @@ impl Erspan {
         let header = numbered.skip(optional(flags, SEQUENCE, 4)).data;
         // Its length tells the type, as `erspan` has decided it.
         let header = &header[..header.len().checked_sub(inner.data.len())?];
-        let session = MirrorSession(datagram.addresses, be16(header.first_chunk::<8>()?, 2) & 0x3ff);
+        let session = MirrorSession::new(datagram.addresses, be16(header.first_chunk::<8>()?, 2) & 0x3ff);
         let units = [HundredMicroseconds, HundredNanoseconds, Ieee1588, Configured];
         let stamp = header
             .first_chunk::<12>()

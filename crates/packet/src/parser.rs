@@ -6,9 +6,7 @@ use fearless_simd::{Level, Simd, dispatch};
 use crate::fragments::{Fragments, HEAD_LEN};
 use crate::ip::{Datagram, Fragment, protocol};
 use crate::layer::{Layer, NextLayer, Rest};
-use crate::{
-    Erspan, Frame, Packet, Parsed, Skip, Way, Wrapping, link, link_type, nflog_time, plain, tcp, tunnel,
-};
+use crate::{Frame, Packet, Parsed, Skip, Way, link, link_type, nflog_time, plain, tcp, tunnel};
 
 /// The most headers that one frame may have. It bounds the work and the recursion.
 pub(crate) const MAX_HEADERS: u32 = 64;
@@ -82,6 +80,14 @@ impl Parser {
         self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time, out)
     }
 
+    /// As [`Parser::walk_into`], but quicker for the usual frame of a mirror's tunnel.
+    #[inline(always)]
+    pub fn find_way(&mut self, frame: &Frame<'_>, out: &mut Parsed) -> Result<(), Skip> {
+        let Parser { depth, way, .. } = self;
+        dispatch!(Level::new(), simd => plain::mirrored::parse(simd, frame, *depth, way, out))
+            .map_or_else(|| self.walk_into(frame, out), Ok)
+    }
+
     #[inline(never)]
     fn parse_any(
         &mut self,
@@ -139,13 +145,7 @@ impl Walk<'_> {
     fn tunnel<'d>(&mut self, datagram: &Datagram<'d>) -> NextLayer<'d> {
         self.is_read = self.believes(datagram);
         let (layer, rest) = tunnel::enter(datagram).map_err(|skip| datagram.payload.blame(skip))?;
-        if self.is_read && self.way.depth() == 0 {
-            (self.way.wrapping, self.way.erspan) = match tunnel::is_for_mirrors(datagram) {
-                true => (Wrapping::Mirror, Erspan::of(datagram, rest)),
-                false => (Wrapping::Tunnel, None),
-            };
-        }
-        self.way.tunnels.push(datagram.addresses);
+        self.way.enter(datagram, rest, self.is_read);
         Ok((layer, rest))
     }
 

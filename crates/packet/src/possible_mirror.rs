@@ -2,9 +2,10 @@
 
 use std::net::IpAddr;
 
-use crate::ip::{Datagram, protocol};
-use crate::layer::{Rest, be16};
+use crate::ip::{self, Datagram, protocol};
+use crate::layer::{Layer, Rest, be16};
 use crate::parser::MAX_HEADERS;
+use crate::tag::ether_type;
 use crate::{Frame, UdpTunnel, link};
 
 impl Frame<'_> {
@@ -12,18 +13,19 @@ impl Frame<'_> {
     pub fn ends_of_possible_mirror(&self) -> Option<[IpAddr; 2]> {
         let (mut layer, mut rest) = link::first(self.link_type, Rest::of(self.data, self.wire_len)).ok()?;
         for _ in 0..MAX_HEADERS {
-            match layer.datagram(rest) {
-                Some(datagram) => {
-                    return datagram.ok().filter(may_be_mirror).map(|outer| outer.addresses.ends());
-                }
-                None => (layer, rest) = layer.enter(rest).ok()?,
-            }
+            let ends = |outer: Datagram| may_be_mirror(&outer).then(|| outer.addresses.ends());
+            (layer, rest) = match layer {
+                Layer::Typed(ether_type::IPV4) => return ends(ip::v4(rest).ok()?),
+                Layer::Typed(ether_type::IPV6) | Layer::Ip => return ends(layer.datagram(rest)?.ok()?),
+                _ => layer.enter(rest).ok()?,
+            };
         }
         None
     }
 }
 
 /// Whether a tunnel that is not made for mirrors is of a kind that clouds and packet brokers use for them.
+#[inline(always)]
 fn may_be_mirror(datagram: &Datagram<'_>) -> bool {
     datagram.payload.peek::<4>().is_ok_and(|header| match datagram.protocol {
         protocol::GRE => true,

@@ -33,16 +33,25 @@ impl Addresses {
         tunnel_ends().map_or(is_shallow, |prefixes| self.are_within(prefixes))
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn are_within(self, prefixes: &[IpNet]) -> bool {
-        self.ends().iter().all(|end| prefixes.iter().any(|prefix| prefix.contains(end)))
+        let is_within = |end: IpAddr| prefixes.iter().any(|prefix| prefix.contains(&end));
+        let [source, destination] = self.ends();
+        is_within(source) && is_within(destination)
     }
 
     /// Source, then destination.
+    #[inline(always)]
     pub(crate) fn ends(self) -> [IpAddr; 2] {
         match self {
-            Addresses::V4(both) => [0, 1].map(|end| both.as_chunks::<4>().0[end].into()),
-            Addresses::V6(both) => [0, 1].map(|end| both.as_chunks::<16>().0[end].into()),
+            Addresses::V4(both) => {
+                let [source, destination]: [[u8; 4]; 2] = bytemuck::cast(both);
+                [source.into(), destination.into()]
+            }
+            Addresses::V6(both) => {
+                let [source, destination]: [[u8; 16]; 2] = bytemuck::cast(both);
+                [source.into(), destination.into()]
+            }
         }
     }
 }

@@ -5,8 +5,10 @@ use std::net::IpAddr;
 use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
-use crate::ip::Addresses;
+use crate::ip::{Addresses, Datagram};
+use crate::layer::Rest;
 use crate::mirror::Erspan;
+use crate::tunnel;
 
 /// What kind of tunnel a frame is. Only the outermost counts, and only if it is read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,6 +83,18 @@ impl Way {
         self.tunnels.clear();
     }
 
+    /// Takes a datagram whose tunnel holds `inner`.
+    #[inline(always)]
+    pub(crate) fn enter(&mut self, datagram: &Datagram<'_>, inner: Rest<'_>, is_read: bool) {
+        if is_read && self.depth() == 0 {
+            (self.wrapping, self.erspan) = match tunnel::is_for_mirrors(datagram) {
+                true => (Wrapping::Mirror, Erspan::of(datagram, inner)),
+                false => (Wrapping::Tunnel, None),
+            };
+        }
+        self.tunnels.push(datagram.addresses);
+    }
+
     #[inline(always)]
     pub(crate) fn depth(&self) -> u8 {
         self.tunnels.len() as u8
@@ -93,7 +107,7 @@ impl Way {
             Wrapping::None => None,
             Wrapping::Tunnel => Some(TrafficSource::Tunnels),
             Wrapping::Mirror => Some(self.tunnels.first().map_or(TrafficSource::Tunnels, |outer| {
-                let session = self.erspan.map_or(0, |erspan| erspan.session.1);
+                let session = self.erspan.map_or(0, |erspan| erspan.session.id);
                 TrafficSource::Mirror { sender: outer.ends()[0], session }
             })),
         }

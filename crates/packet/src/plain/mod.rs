@@ -3,6 +3,7 @@
 //! No predictor can guess a frame's IP version, or whether it has timestamps. So these pick rows of tables, and no branch.
 
 mod layout;
+pub(crate) mod mirrored;
 mod options;
 mod unwrap;
 

@@ -12,7 +12,7 @@ use crate::tag::{ether_type, is_vlan};
 use crate::{Skip, UdpTunnel, tcp, tunnel, tunnel_ends};
 
 /// The most that outer headers may leave out of their lengths. More may be offload's further segments.
-const MAX_EXCESS: u32 = tcp::MIN_OFFLOADED_LEN / 2;
+pub const MAX_EXCESS: u32 = tcp::MIN_OFFLOADED_LEN / 2;
 
 /// The frame from 14 bytes before the first IP header that is not a UDP tunnel's, and at most how long its packet is on the wire.
 /// `None` if it is UDP and no tunnel.

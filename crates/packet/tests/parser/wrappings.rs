@@ -44,17 +44,20 @@ fn check(wrappings: fn(&Inner) -> Cases<u16>) {
     }
 }
 
-/// The parser's short way agrees with its walk, whatever bit of the headers is wrong and whatever trails them.
+/// The parser's short ways agree with its walk, whatever bit of the headers is wrong and whatever trails them.
 fn check_damaged(name: &str, link: u16, bytes: &[u8]) {
     for bit in 0..8 * (bytes.len() - PAYLOAD_LEN) {
         let mut data = bytes.to_vec();
         data[bit / 8] ^= 1 << (bit % 8);
         for trailer in [0, 200] {
             let frame = Frame { wire_len: data.len() as u32 + trailer, ..frame(link, &data) };
-            let mut walked = Parsed::default();
-            let walked =
-                Parser::default().walk_into(&frame, &mut walked).map(|()| walked.packet(CaptureTime::ZERO));
-            assert_eq!(Parser::default().parse(&frame), walked, "{name}, bit {bit}, {trailer} bytes more");
+            let [walked, found] = [Parser::walk_into, Parser::find_way].map(|read| {
+                let (mut parser, mut packet) = (Parser::default(), Parsed::default());
+                let outcome = read(&mut parser, &frame, &mut packet);
+                (outcome.map(|()| packet.packet(CaptureTime::ZERO)), format!("{:?}", parser.way()))
+            });
+            assert_eq!(found, walked, "{name}, bit {bit}, {trailer} bytes more");
+            assert_eq!(Parser::default().parse(&frame), walked.0, "{name}, bit {bit}, {trailer} bytes more");
         }
     }
 }
