@@ -53,6 +53,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Rows at the tap](rows-at-the-tap.md) | A tap logs each packet as a row of 32 bytes, and codes the rows when the batch ends. |
 | [The tap, a second time](tap-speed.md) | One stream of bits, smaller chunks, and the designs that gained nothing. |
 | [Takeovers](takeovers.md) | Restarts and upgrades with no gap, and the frames that the kernel stamps twice. |
+| [The tap's store](tap-store.md) | Overdue batches go to the disk, and the next agent sends them in its own feed. |
 | [Several cores](live-cores.md) | One thread keeps the packets in order, while others parse and code. The kernel's fanout lost. |
 | [Routing alone](routing-alone.md) | A live tap's thread only routes packets, and another files them by shard. Dividing the connections among threads lost. |
 | [Reading files](reading-files.md) | Bookmarks and a cheaper first reading; the fixed costs of `demo`. |

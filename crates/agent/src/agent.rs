@@ -11,7 +11,7 @@ use crosstap_config::{Config, Identity};
 use crosstap_host::clock::wall_time;
 use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, TapCounters};
-use crosstap_protocol::tap_buffer::{Capacity, MAX_SLICE_BYTES, TapBuffer};
+use crosstap_protocol::tap_buffer::{Capacity, DiskUse, MAX_SLICE_BYTES, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
 use crosstap_timing::Micros;
 use tokio::runtime::Handle;
@@ -21,6 +21,7 @@ use crate::company::Presence;
 use crate::detour::Detours;
 use crate::history::{History, HistoryEvent};
 use crate::hold_note::{HoldFile, HoldNote};
+use crate::keeper::{Keep, Keeper};
 use crate::link::NodeLink;
 use crate::scribe::Scribe;
 use crate::shared::{SharedTap, SharedTapState};
@@ -41,6 +42,9 @@ pub struct Options {
     pub spool_dir: PathBuf,
     /// The most that the tap's spool files may take together. Zero keeps no spool.
     pub spool_bytes: u64,
+    /// The most that a live tap's batches may take on the disk while they wait for answers. With zero none go there.
+    pub outage_bytes: u64,
+    pub keep: Option<Keep>,
     pub history: Option<PathBuf>,
     /// Makes each tap a successor, which captures beside the tap's running agent until it can replace it with no gap.
     /// The function is called just before it does.
@@ -103,6 +107,14 @@ impl Agent {
             .iter()
             .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
         let mut buffer = TapBuffer::new(hello, nodes.collect(), options.capacity);
+        buffer.use_disk(DiskUse {
+            waits: hello.live && options.outage_bytes > 0,
+            keeps: options.keep.is_some(),
+        });
+        if let Some(Keep { dir, .. }) = &options.keep {
+            crosstap_store::make_private_dir(&crosstap_store::folder_of(dir, name))
+                .with_context(|| format!("--keep-packets {}", dir.display()))?;
+        }
         if options.take_over.is_some() {
             ensure!(hello.live, "--take-over needs a live source; a recording resumes without it");
             buffer.hold(crosstap_host::clock::id().host);
@@ -134,6 +146,9 @@ impl Agent {
         let Agent { shared, source, slicing, client, options, presence, hold_file } = self;
         let (mut scribe, is_resumable) =
             (Scribe::new(&shared, &options, presence, hold_file), source.is_resumable());
+        let digest = slicing.sharding.digest();
+        let mut keeper =
+            Keeper::new(&shared, digest, &options.spool_dir, options.outage_bytes, options.keep.as_ref());
         let source_shared = Arc::clone(&shared);
         // This thread is never joined: it may be blocked on a pipe.
         std::thread::spawn(move || {
@@ -146,6 +161,9 @@ impl Agent {
             (Supervisor { shared: &shared, before_takeover: options.take_over }, AtomicBool::new(false));
         let result = std::thread::scope(|scope| {
             scope.spawn(|| scribe.run(&is_over));
+            if shared.hello.live || options.keep.is_some() {
+                scope.spawn(|| keeper.run(&is_over));
+            }
             let (mut links, mut calls) = (JoinSet::new(), BTreeMap::new());
             let detours = Arc::new(Detours::new(Arc::clone(&shared), client.clone()));
             let review_links = |buffer: &TapBuffer| {
@@ -174,9 +192,10 @@ impl Agent {
             state.closing = true;
             is_over.store(true, Ordering::Relaxed);
             shared.changed.notify_all();
+            shared.disk_changed.notify_one();
             result
         });
-        supervisor.finish(result, scribe, is_resumable)
+        supervisor.finish(result, scribe, keeper, is_resumable)
     }
 }
 
@@ -212,7 +231,7 @@ impl Supervisor<'_> {
             if state.closing && state.buffer.counters().pending > 0 && std::mem::take(&mut tells_of_wait) {
                 tracing::info!(
                     tap = shared.name,
-                    "stopping: it waits up to {FINAL_ACK_WAIT:?} for answers, and spools the rest"
+                    "stopping: it waits up to {FINAL_ACK_WAIT:?} for answers, and leaves the rest on the disk"
                 );
             }
             shared.changed.wait_for(&mut state, ROUND);
@@ -229,7 +248,13 @@ impl Supervisor<'_> {
     }
 
     /// If the tap `is_resumable`, a new agent could send the slices again that have no ack, so they need no spool.
-    fn finish(self, result: anyhow::Result<()>, mut scribe: Scribe, is_resumable: bool) -> TapResult {
+    fn finish(
+        self,
+        result: anyhow::Result<()>,
+        mut scribe: Scribe,
+        mut keeper: Keeper,
+        is_resumable: bool,
+    ) -> TapResult {
         let shared = self.shared;
         let mut state = shared.state.lock();
         if shared.hello.live {
@@ -243,11 +268,13 @@ impl Supervisor<'_> {
             tracing::info!(tap = shared.name, "a successor has taken the tap over");
         }
         let spooled_lost = scribe.finish(&mut state);
+        keeper.finish(&mut state);
         let spooled_unacked = if is_resumable { 0 } else { scribe.keep_unanswered(&state.buffer) };
         let counters = state.buffer.counters().clone();
         let mut result = result.and(state.source_end.take().unwrap_or(Ok(())));
         if let Some(history) = &shared.history {
-            history.append([HistoryEvent::End { counters: counters.clone(), wall: wall_time() }]);
+            let inherited = state.buffer.inherited_packets();
+            history.append([HistoryEvent::End { counters: counters.clone(), inherited, wall: wall_time() }]);
             result = result.and(history.check());
         }
         if counters.refused > 0 && fails_by_refusals(shared.hello, counters.counted) {

@@ -44,7 +44,8 @@ pub enum HistoryEvent {
         #[serde(rename = "wall_us")]
         wall: WallTime,
     },
-    /// Written a moment after `wall`, so an agent that is killed may leave its last acks out.
+    /// Written a moment after `wall`, so an agent that is killed may leave its last acks out. The slice may be
+    /// one that an earlier agent has pushed, and left on the disk.
     #[serde(rename = "answer")]
     Ack {
         shard: u16,
@@ -59,6 +60,9 @@ pub enum HistoryEvent {
     End {
         #[serde(rename = "books")]
         counters: TapCounters,
+        /// The packets in the books that earlier agents have pushed.
+        #[serde(default)]
+        inherited: u64,
         #[serde(rename = "wall_us")]
         wall: WallTime,
     },

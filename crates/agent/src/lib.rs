@@ -1,7 +1,7 @@
 //! Tap agents: the threads, sockets and files around [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer).
 //!
 //! Each tap has a [`Source`] thread that makes batches, one task per node that sends them, a thread
-//! that writes the spool and the history, and a supervising one that decides when the tap is done. A
+//! that writes the spool and the history, one that works in its store, and a supervising one that decides when the tap is done. A
 //! [`Fleet`] runs any number of taps in one process.
 
 mod agent;
@@ -12,6 +12,7 @@ mod detour;
 mod fleet;
 pub mod history;
 mod hold_note;
+mod keeper;
 mod link;
 mod link_log;
 mod open_watch;
@@ -25,6 +26,8 @@ mod unnamed_tunnels;
 
 pub use agent::{Options, TapResult};
 pub use crosstap_host::clock::wall_time;
+pub use crosstap_store::Retention;
 pub use fleet::Fleet;
 pub use hold_note::HoldNote;
+pub use keeper::Keep;
 pub use source::{Crew, Faults, FrameSink, FrameSource, PlaybackPace, Recording, Source};

@@ -62,7 +62,12 @@ impl<'a> Scribe<'a> {
             let pending_writes = state.take_pending_writes();
             drop(state);
             let spool = self.write(pending_writes);
-            shared.state.lock().buffer.spool = spool;
+            let mut state = shared.state.lock();
+            state.buffer.spool = SpoolState { full: spool.full || state.is_store_failing, ..spool };
+            if std::mem::take(&mut state.spool_queue.is_writing) {
+                shared.wake_keeper(&state);
+            }
+            drop(state);
             self.review_hold_note();
             if let Some(mark) = &mut self.cluster_mark {
                 let followed = shared.state.lock().buffer.followed();
@@ -116,7 +121,7 @@ impl<'a> Scribe<'a> {
 
     /// Returns how many packets it has spooled.
     pub fn keep_unanswered(&mut self, buffer: &TapBuffer) -> u64 {
-        let (before, unacked) = (self.spool.packets, buffer.unacked().cloned());
+        let (before, unacked) = (self.spool.packets, buffer.unstored().cloned());
         let place = |step_start| SpoolPlace { step_start, kind: SpoolKind::Unanswered };
         self.spool.keep(unacked.map(|(step_start, slice)| (place(step_start), slice)).collect());
         self.spool.packets - before

@@ -1,12 +1,12 @@
 //! What a tap's threads and links share. Nothing slow is done under its lock.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crosstap_host::clock::{steady, wall_time};
 use crosstap_protocol::clock::{ClockReading, ClusterClock, Guess};
 use crosstap_protocol::messages::{Hello, Introduction, ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
+use crosstap_protocol::tap_buffer::{Ack, AckStatus, BootTime, TapBuffer};
 use crosstap_slice::{Batch, Slice};
 use crosstap_timing::{CaptureTime, Micros};
 use parking_lot::{Condvar, Mutex};
@@ -26,6 +26,8 @@ pub struct SharedTap {
     pub state: Mutex<SharedTapState>,
     /// Signalled when the source or the supervisor should look at the state again.
     pub changed: Condvar,
+    /// Signalled when the buffer may have a job for the disk.
+    pub disk_changed: Condvar,
     /// Signalled when the links may have something to send.
     pub pushed: watch::Sender<()>,
 }
@@ -60,6 +62,8 @@ pub struct SharedTapState {
     /// For the history, which the supervisor writes.
     acks: Vec<HistoryEvent>,
     pub spool_queue: SpoolQueue,
+    /// Whether the last write to the store has failed.
+    pub is_store_failing: bool,
     /// Packets that have been read and are in no batch yet. The counters show them as pending.
     staged: u64,
     /// The source's total of packets at its last delivery.
@@ -150,12 +154,22 @@ impl SharedTap {
             generator_cpu: Duration::ZERO,
             acks: Vec::new(),
             spool_queue: SpoolQueue::default(),
+            is_store_failing: false,
             staged: 0,
             unnamed_tunnels: UnnamedTunnels::default(),
             delivered_packets: 0,
         };
         let (state, changed, pushed) = (Mutex::new(state), Condvar::new(), watch::Sender::new(()));
-        SharedTap { name: name.into(), hello, max_skew, history, state, changed, pushed }
+        SharedTap {
+            name: name.into(),
+            hello,
+            max_skew,
+            history,
+            state,
+            changed,
+            disk_changed: Condvar::new(),
+            pushed,
+        }
     }
 
     /// Blocks the source until `ready` holds.
@@ -165,10 +179,17 @@ impl SharedTap {
         if state.closing { Err(Stopping) } else { Ok(()) }
     }
 
-    /// Blocks the source until the cluster's clock is known.
-    pub fn wait_for_clocks(&self) -> Result<ClockReading, Stopping> {
-        self.wait_until(|state| state.clock.is_known())?;
-        Ok(self.state.lock().clock.read_or_guess(crosstap_host::clock::now()))
+    /// Blocks the source until the cluster's clock is known, or it is time to guess. Batches then stay in the buffer until
+    /// the cluster's clock has passed them.
+    pub fn wait_for_clocks(&self, guesses_from: Option<Instant>) -> Result<ClockReading, Stopping> {
+        let mut state = self.state.lock();
+        let waits = |state: &mut SharedTapState| !state.closing && !state.clock.is_known();
+        match guesses_from {
+            Some(time) => _ = self.changed.wait_while_until(&mut state, waits, time),
+            None => self.changed.wait_while(&mut state, waits),
+        }
+        state.buffer.is_provisional |= !state.clock.is_known();
+        if state.closing { Err(Stopping) } else { Ok(self.review_guess(&mut state)) }
     }
 
     /// Reads the clocks for a capture that cannot wait for the cluster's. Its batches stay in the buffer until that
@@ -188,14 +209,21 @@ impl SharedTap {
     }
 
     fn review_guess(&self, state: &mut SharedTapState) -> ClockReading {
-        let clocks = state.clock.read_or_guess(crosstap_host::clock::now());
-        let Some(guess) = &mut state.guess else { return clocks };
-        if !guess.holds(&clocks) {
+        let now = crosstap_host::clock::now();
+        let clocks = state.clock.read_or_guess(now);
+        state.buffer.boot_time = BootTime {
+            host: crosstap_host::clock::id().host,
+            at: clocks.cluster().saturating_sub(now.uptime),
+        };
+        if let Some(guess) = &mut state.guess
+            && !guess.holds(&clocks)
+        {
             (*guess, state.has_guessed_wrong) = (Guess::new(&clocks, self.max_skew), true);
             state.buffer.start_over();
             self.collect_acks(state);
         }
-        if state.clock.is_known() {
+        let is_ahead = state.guess.is_none() && state.buffer.captured() > clocks.latest(self.max_skew);
+        if state.buffer.is_provisional && state.clock.is_known() && !is_ahead {
             (state.guess, state.buffer.is_provisional) = (None, false);
             self.pushed.send_replace(());
         }
@@ -234,8 +262,9 @@ impl SharedTap {
                 &delivery.counters,
                 steady(),
             );
+        let inherited = state.buffer.inherited_packets();
         let counters = state.buffer.counters_mut();
-        counters.read = delivery.counters.read() - counters.overlap;
+        counters.read = delivery.counters.read() + inherited - counters.overlap;
         counters.capture_drops = delivery.capture_drops;
         counters.skipped = delivery.counters.skipped;
         (counters.unnamed_tunnels, counters.needs_tunnel_ends) = (delivery.counters.unnamed, skips_much);
@@ -258,6 +287,13 @@ impl SharedTap {
         }
         self.collect_acks(state);
         self.pushed.send_replace(());
+        self.disk_changed.notify_one();
+    }
+
+    pub fn wake_keeper(&self, state: &SharedTapState) {
+        if state.buffer.depends_on_disk() {
+            self.disk_changed.notify_one();
+        }
     }
 
     /// Reports the node's link to the buffer, if the tap follows that node's cluster.
@@ -276,6 +312,9 @@ impl SharedTap {
         let state = &mut *self.state.lock();
         let mut message = state.buffer.poll_transmit(node, steady())?;
         state.clock.stamp(&mut message, crosstap_host::clock::now);
+        if matches!(message, ToNode::Data(_)) {
+            self.wake_keeper(state);
+        }
         Some(message)
     }
 
@@ -308,6 +347,7 @@ impl SharedTap {
         }
         state.buffer.handle_message(node, message, steady());
         self.collect_acks(state);
+        self.wake_keeper(state);
         if wakes || !state.spool_queue.is_empty() {
             self.changed.notify_all();
         }

@@ -1,9 +1,8 @@
 //! Keeps on disk the slices that the cluster did not count, because packets cannot be captured again.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -23,7 +22,7 @@ pub enum SpoolKind {
     Doubtful,
     /// A waiting successor had no room for them. They are doubtful, unless another agent is known to have them.
     Discarded,
-    /// They were pending when the agent stopped.
+    /// They were pending when the agent stopped, and no later agent can send them.
     Unanswered,
 }
 
@@ -62,14 +61,10 @@ pub struct Spool {
     unspooled: u64,
 }
 
-/// Makes sure that `dir` exists, also after a power cut. Spools hold subscribers' addresses, so it is private.
+/// Makes sure that `dir` exists.
 pub fn prepare(dir: &Path) -> anyhow::Result<()> {
-    let missing =
-        Vec::from_iter(dir.ancestors().take_while(|dir| dir.file_name().is_some() && !dir.exists()));
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(dir);
-    let created =
-        created.and_then(|()| missing.iter().try_for_each(|dir| File::open(dir.join(".."))?.sync_all()));
-    created.with_context(|| format!("spool directory {} (choose another with --spool)", dir.display()))
+    crosstap_store::make_private_dir(dir)
+        .with_context(|| format!("spool directory {} (choose another with --spool)", dir.display()))
 }
 
 impl Spool {

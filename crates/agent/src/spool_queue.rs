@@ -21,11 +21,17 @@ pub struct SpoolQueue {
     bytes: u64,
     /// The packets that were discarded for lack of room.
     overflow: u64,
+    /// Whether what was last taken is still on its way to the disk.
+    pub is_writing: bool,
 }
 
 impl SpoolQueue {
     pub fn is_empty(&self) -> bool {
         self.slices.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_empty() && !self.is_writing
     }
 
     pub fn push(&mut self, place: SpoolPlace, slice: Slice) {
@@ -52,6 +58,7 @@ impl SpoolQueue {
             self.bytes -= total_bytes(&slices);
             taken.extend(slices.into_iter().map(|slice| (place, slice)));
         }
+        self.is_writing = !taken.is_empty();
         taken
     }
 

@@ -1,15 +1,16 @@
-//! A tap made of spool files.
+//! A tap made of spool files, and of the files of its store.
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::iter::Peekable;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::vec;
 
 use anyhow::{Context, ensure};
 use crosstap_packet::Packet;
-use crosstap_slice::{SpoolEntry, SpoolError, SpoolReader, runs};
+use crosstap_slice::{Slice, SpoolEntry, SpoolError, SpoolReader, runs};
+use crosstap_store::BatchFile;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::{Inlet, TapInput};
@@ -25,6 +26,20 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
         }
         let mut reader = match SpoolReader::new(file) {
             Ok(reader) => reader,
+            Err(SpoolError::Foreign) => {
+                match BatchFile::open(&path).with_context(|| path.display().to_string()) {
+                    Ok(BatchFile { head, .. }) => {
+                        // The tap may have learned only later of what it missed.
+                        entries.push((
+                            files.len(),
+                            Entry { from: head.from, to: head.to, lossy: true, in_spool: None },
+                        ));
+                        files.push((path, head.step));
+                    }
+                    Err(error) => faults.push(error),
+                }
+                continue;
+            }
             Err(error @ SpoolError::Truncated(_)) => {
                 faults.push(named(error));
                 continue;
@@ -33,7 +48,8 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
         };
         while let Some(entry) = reader.next_entry().map_err(|error| faults.push(named(error))).ok().flatten()
         {
-            entries.push((files.len(), entry));
+            let SpoolEntry { from, to, lossy, .. } = entry;
+            entries.push((files.len(), Entry { from, to, lossy, in_spool: Some(entry) }));
         }
         files.push((path, reader.step()));
     }
@@ -57,8 +73,27 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
     Ok(tap)
 }
 
+#[derive(Clone, Copy)]
+struct Entry {
+    from: CaptureTime,
+    to: CaptureTime,
+    lossy: bool,
+    /// `None` for a file of the store, which has one batch.
+    in_spool: Option<SpoolEntry>,
+}
+
+impl Entry {
+    fn read(&self, path: &Path) -> anyhow::Result<Vec<Slice>> {
+        if let Some(entry) = &self.in_spool {
+            return Ok(SpoolReader::new(File::open(path)?)?.read(entry)?.slices);
+        }
+        let file = BatchFile::open(path)?;
+        Ok(file.table()?.iter().map(|listed| file.slice(listed)).collect::<Result<_, _>>()?)
+    }
+}
+
 /// All time that no entry covers, or that a lossy one does.
-fn gaps(mut entries: Vec<SpoolEntry>, step: Micros) -> Vec<Range<CaptureTime>> {
+fn gaps(mut entries: Vec<Entry>, step: Micros) -> Vec<Range<CaptureTime>> {
     entries.sort_by_key(|entry| entry.from);
     let (mut gaps, mut covered) = (Vec::new(), CaptureTime::ZERO);
     for entry in entries {
@@ -81,7 +116,7 @@ struct Spools {
     /// The spool files. Each is open only while an entry is read, since there may be more than a process can hold open.
     paths: Vec<PathBuf>,
     /// The unread entries in time order, each with its file's index.
-    entries: Peekable<vec::IntoIter<(usize, SpoolEntry)>>,
+    entries: Peekable<vec::IntoIter<(usize, Entry)>>,
     step_length: Micros,
     /// The rest of the current step's packets.
     step: vec::IntoIter<Packet>,
@@ -99,18 +134,17 @@ impl Spools {
     }
 
     fn decode_step(&mut self, inlet: &mut Inlet) -> bool {
-        let step_of = |entry: &SpoolEntry| (entry.to - MICROSECOND).floor(self.step_length);
+        let step_of = |entry: &Entry| (entry.to - MICROSECOND).floor(self.step_length);
         let Some(step_start) = self.entries.peek().map(|(_, entry)| step_of(entry)) else {
             return false;
         };
         let mut packets = Vec::new();
         while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step_start) {
             let path = &self.paths[file];
-            let read = || SpoolReader::new(File::open(path)?)?.read(&entry);
-            match read().with_context(|| path.display().to_string()) {
-                Ok(batch) => {
-                    for slice in &batch.slices {
-                        for run in runs(&slice.bytes, batch.step(self.step_length)) {
+            match entry.read(path).with_context(|| path.display().to_string()) {
+                Ok(slices) => {
+                    for slice in &slices {
+                        for run in runs(&slice.bytes, step_start..step_start + self.step_length) {
                             packets.extend(
                                 run.segments().map(|segment| (file, Packet { key: run.key, segment })),
                             );

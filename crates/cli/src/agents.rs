@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_agent::{Fleet, Options, Recording, Source, TapResult, wall_time};
+use crosstap_agent::{Fleet, Keep, Options, Recording, Retention, Source, TapResult, wall_time};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_inputs::{CapturedTap, Grouped};
 use crosstap_protocol::tap_buffer::Capacity;
@@ -20,13 +20,18 @@ use crate::output::ProgressTimer;
 use crate::process;
 
 const DEFAULT_SPOOL_BYTES: u64 = 4 << 30;
+/// 40 minutes of a full tap.
+const DEFAULT_OUTAGE_BYTES: u64 = 64 << 30;
+/// An hour of a full tap.
+const DEFAULT_KEEP_BYTES: u64 = 100 << 30;
+const DEFAULT_KEEP_AGE: Duration = Duration::from_secs(24 * 3600);
 /// Each tap has two threads, and each thread a heap that it barely touches. In huge pages those take most of the memory.
 const MANY_TAPS: usize = 32;
 /// How often to look at taps that nobody is timing.
 pub const ROUND: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args, Default)]
-#[command(next_help_heading = "Buffer and spool")]
+#[command(next_help_heading = "Buffer and disk")]
 pub struct AgentArgs {
     /// Memory for each tap's unanswered packets [default: max-lag plus 20 s at 40 Gb/s, which is 3.1GiB for
     /// 24 s, but for all taps together at most a quarter of the machine or cgroup]
@@ -39,6 +44,21 @@ pub struct AgentArgs {
     /// The most that each tap keeps there; 0 keeps nothing [default: 4GiB]
     #[arg(long, value_name = "SIZE")]
     spool_size: Option<ByteSize>,
+    /// The most disk for each live tap's packets that wait for the cluster, in the spool's directory or that of
+    /// --keep-packets; 0 leaves them in memory [default: --spool-size if that is given, or else 64GiB]
+    #[arg(long, value_name = "SIZE")]
+    outage_size: Option<ByteSize>,
+    // Lets `crosstap packets` show the packets behind a record. Off, since they are subscribers' headers, and take up to
+    // 93 GB an hour. Turn it on where operators must prove a fault to others. See journal/tap-store.md.
+    /// Keep all packets' headers in this directory, for `crosstap packets`
+    #[arg(long, value_name = "DIR")]
+    keep_packets: Option<PathBuf>,
+    /// Delete kept packets after this time [default: 24h]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration, requires = "keep_packets")]
+    keep_age: Option<Duration>,
+    /// Delete each tap's oldest kept packets beyond this size [default: 100GiB]
+    #[arg(long, value_name = "SIZE", requires = "keep_packets")]
+    keep_size: Option<ByteSize>,
     // Lets a checker hold each acknowledgement against the records, and time it. Off, since the file grows
     // without limit. Give it in fault tests. The gain was not measured. Its use: journal/ack-after-commit.md.
     /// Append a JSON line for every batch and every answer to this file
@@ -58,10 +78,16 @@ impl AgentArgs {
         let share_bytes = crosstap_host::memory::default_budget_bytes()? / 2 / taps.len().max(1) as u64;
         ensure!(self.buffer.is_none_or(|size| size.0 > 0), "--buffer must be more than zero");
         let default = Capacity::for_max_lag(Micros::from_duration(config.max_lag), share_bytes);
+        let retention = Retention {
+            age: self.keep_age.unwrap_or(DEFAULT_KEEP_AGE),
+            bytes: self.keep_size.map_or(DEFAULT_KEEP_BYTES, |size| size.0),
+        };
         let options = Options {
             capacity: self.buffer.map_or(default, |size| Capacity::fixed(size.0)),
             spool_dir: self.spool.unwrap_or_else(|| config.dir.join("spool")),
             spool_bytes: self.spool_size.map_or(DEFAULT_SPOOL_BYTES, |size| size.0),
+            outage_bytes: self.outage_size.or(self.spool_size).map_or(DEFAULT_OUTAGE_BYTES, |size| size.0),
+            keep: self.keep_packets.map(|dir| Keep { dir, retention }),
             history: self.history,
             take_over: self.takes_over.then_some(process::become_main_process),
         };

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use crosstap_capture::STDIN;
+use crosstap_store::{FileName, Standing, is_batch_file};
 
 use crate::names::{default_name, is_captures, is_date};
 use crate::pipe::is_pipe;
@@ -122,14 +123,19 @@ fn entries(folder: &Path) -> anyhow::Result<(Vec<PathBuf>, Vec<PathBuf>)> {
     Ok((folders, files))
 }
 
-/// Removes the spools, and returns them by tap. An agent's spools begin with its name.
+/// Removes the spools, and returns them by tap. An agent's spools begin with its name. So do the files of its store,
+/// which are taken for spools.
 pub fn take_spools(lists: &mut [List<PathBuf>]) -> anyhow::Result<BTreeMap<String, Vec<PathBuf>>> {
     let mut spooled = BTreeMap::<_, Vec<_>>::new();
     for list in lists {
         for path in std::mem::take(&mut list.files) {
-            if is_spool(&path).with_context(|| path.display().to_string())? {
-                let own_name =
-                    path.file_name().and_then(OsStr::to_str).and_then(crosstap_slice::tap_of_spool);
+            let file_name = path.file_name().and_then(OsStr::to_str).unwrap_or_default();
+            let stored = FileName::parse(file_name);
+            if stored.is_some_and(|(_, name)| name.standing == Standing::Unfinished) {
+                continue;
+            }
+            if stored.is_some() || is_spool(&path).with_context(|| path.display().to_string())? {
+                let own_name = stored.map(|(tap, _)| tap).or(crosstap_slice::tap_of_spool(file_name));
                 let name =
                     list.name.as_deref().or(own_name).map_or_else(|| default_name(&path), String::from);
                 spooled.entry(name).or_default().push(path);
@@ -149,5 +155,5 @@ fn is_spool(path: &Path) -> std::io::Result<bool> {
     File::open(path)?.take(8).read_to_end(&mut start)?;
     // A full disk or a crash can leave one empty, and then only its name tells.
     let is_named_so = path.extension().is_some_and(|extension| extension == "spool");
-    Ok(if start.is_empty() { is_named_so } else { crosstap_slice::is_spool(&start) })
+    Ok(if start.is_empty() { is_named_so } else { crosstap_slice::is_spool(&start) || is_batch_file(&start) })
 }

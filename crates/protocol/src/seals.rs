@@ -4,7 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-use crosstap_timing::{CaptureTime, Micros, SteadyTime};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 use serde::{Deserialize, Serialize};
 
 /// Beyond this many, neighbours are merged. They make the first heartbeat on a link 6 KB long.
@@ -73,6 +73,15 @@ impl Seals {
         }
     }
 
+    /// Adds batches from before the first, which are taken to have been sealed as long after their ends as the last one.
+    pub fn add_earlier(&mut self, ends: RangeInclusive<CaptureTime>) {
+        let (first, last) = ends.into_inner();
+        let Some(lag_us) = self.runs.last().map(SealRun::lag_us) else { return };
+        self.runs.drain(..self.index_after(last));
+        self.runs.insert(0, SealRun { first, last, sealed_us: lag_us + i128::from(last.as_micros()) });
+        self.runs.iter_mut().skip(1).for_each(|run| run.first = run.first.max(last + MICROSECOND));
+    }
+
     /// How long ago the batch was sealed that has the time `seen`, whose grid step ends at `step_end`.
     pub fn age(&self, seen: CaptureTime, step_end: CaptureTime, now: SteadyTime) -> Option<Micros> {
         self.runs.get(self.index_after(seen)).map(|run| run.age(step_end, now))
@@ -100,7 +109,7 @@ impl Seals {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_timing::{MICROSECOND, MILLISECOND, SECOND};
+    use crosstap_timing::{MILLISECOND, SECOND};
 
     use super::*;
 

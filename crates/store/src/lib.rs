@@ -4,6 +4,7 @@
 //! is deleted, or *kept* so that a [`Reader`] can show its packets. The `file` module has the bytes.
 
 mod file;
+mod folder;
 mod index;
 mod name;
 mod search;
@@ -11,5 +12,6 @@ mod search;
 mod tests;
 
 pub use file::{BatchFile, FileError, Head, Listed, is_batch_file, write_batch};
+pub use folder::{Folder, Retention, make_private_dir};
 pub use name::{FileName, Standing, folder_of, list};
 pub use search::{Found, Query, Reader};

@@ -99,7 +99,10 @@ impl Reader {
         // It may have been answered since it was listed.
         let file = open(name).or_else(|_| open(name.with(Standing::Kept)))?;
         let head = file.head;
-        let shards = wanted.shards_in(&file).filter(|_| head.sharding == self.sharding.digest());
+        if head.sharding != self.sharding.digest() {
+            return Err(FileError::Foreign);
+        }
+        let shards = wanted.shards_in(&file);
         let batch = Batch { from: head.from, to: head.to, lossy: head.lossy, ..Batch::default() };
         let mut searched = Searched { batch, is_whole: head.is_whole };
         if shards.as_ref().is_some_and(BTreeSet::is_empty) {

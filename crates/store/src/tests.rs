@@ -1,7 +1,9 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use crosstap_packet::{FlowKey, Packet, Segment};
@@ -132,10 +134,60 @@ fn whatever_byte_is_damaged_or_cut_off_a_search_is_right_or_names_a_hole() {
 }
 
 #[test]
-fn a_file_from_before_the_cluster_got_another_key_is_still_searched() {
+fn another_clusters_packets_are_not_shown() {
     let dir = tempfile::tempdir().unwrap();
     write(dir.path(), 1, head(2), &slices(2));
-    let wanted = Vec::from([1, 2, 3].map(|port| key("10.0.0.7", port)));
     let reader = Reader::new(dir.path(), "a.b", Sharding::new([9; 16], 8));
-    assert_eq!(keys(&reader.find(&Query { keys: wanted.clone(), ..query(&[]) }).unwrap()), wanted);
+    let found = reader.find(&query(&["10.0.0.7/32"])).unwrap();
+    assert_eq!((keys(&found), seconds(&found.holes)), (vec![], vec![[0, 10]]));
+}
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn names(folder: &Folder) -> Vec<(u64, Standing)> {
+    let names = list(&folder.path, "a.b").unwrap();
+    names.iter().map(|name| (name.from.since_zero().as_secs(), name.standing)).collect()
+}
+
+fn waiting(second: u64) -> FileName {
+    FileName { from: at(second), to: at(second + 1), feed: 1, standing: Standing::Waiting }
+}
+
+#[test]
+fn expiry_deletes_the_oldest_kept_files_and_nothing_that_waits_or_is_not_the_stores() {
+    let (dir, now) = (tempfile::tempdir().unwrap(), SystemTime::now());
+    let foreign = write(dir.path(), 9, Head { sharding: 1, ..head(0) }, &slices(0));
+    let file_bytes = foreign.metadata().unwrap().len();
+    let others = ["notes.txt", "a.1.2.0000000000000001.kept", "a.b.1.2.1.kept"]
+        .map(|name| foreign.with_file_name(name));
+    others.iter().for_each(|path| fs::write(path, "x").unwrap());
+    let retention = Retention { age: HOUR, bytes: 4 * file_bytes + 500 };
+    let mut folder = Folder::new(dir.path(), "a.b", sharding().digest(), u64::MAX, Some(retention));
+    for second in 1..8 {
+        folder.write(1, head(second), Some(b"note"), &slices(second), now).unwrap();
+        (second > 1).then(|| folder.release(waiting(second)).unwrap());
+        folder.expire(now).unwrap();
+    }
+    use Standing::{Kept, Waiting};
+    assert_eq!(names(&folder), [(0, Kept), (1, Waiting), (5, Kept), (6, Kept), (7, Kept)]);
+    assert_eq!(folder.path_of(waiting(1)).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+    let mut next_agents = Folder::new(dir.path(), "a.b", sharding().digest(), u64::MAX, Some(retention));
+    next_agents.expire(now + 2 * HOUR).unwrap();
+    assert_eq!(names(&folder), [(0, Kept), (1, Waiting)]);
+    assert!(others.iter().all(|path| path.exists()));
+}
+
+#[test]
+fn waiting_files_take_no_more_than_their_limit_and_are_deleted_once_answered() {
+    let (dir, now) = (tempfile::tempdir().unwrap(), SystemTime::now());
+    let slice_bytes: usize = slices(0).iter().map(|slice| slice.bytes.len()).sum();
+    let mut folder = Folder::new(dir.path(), "a.b", sharding().digest(), 3 * slice_bytes as u64, None);
+    let write = |folder: &mut Folder, second| {
+        folder.write(1, head(second), Some(b"note"), &slices(second), now).is_ok()
+    };
+    assert_eq!([1, 2, 3].map(|second| write(&mut folder, second)), [true, true, false]);
+    folder.release(waiting(1)).unwrap();
+    assert!(write(&mut folder, 3));
+    assert_eq!(names(&folder), [(2, Standing::Waiting), (3, Standing::Waiting)]);
 }

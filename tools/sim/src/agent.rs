@@ -48,6 +48,9 @@ impl World<'_> {
             .map(|node| NodeAddress { name: node.to_string(), address: String::new() });
         let capacity_bytes = if live { live_buffer_bytes } else { 20_000 };
         let mut buffer = TapBuffer::new(hello, nodes.collect(), Capacity::fixed(capacity_bytes));
+        if live {
+            buffer.use_disk(self.scenario.tap_disk);
+        }
         if takes_over {
             buffer.hold(self.clock_id(Party::Tap(tap)).host);
         }
@@ -73,7 +76,9 @@ impl World<'_> {
         }
         self.agents.push(Agent {
             tap,
+            feed: hello.feed,
             started: self.now,
+            disk_job: None,
             buffer: Some(buffer),
             next_batch,
             capture: self.agent_capture(tap),
@@ -100,7 +105,7 @@ impl World<'_> {
             let counters = buffer.counters();
             let pushed: u64 = agent.pushed.iter().map(Batch::packets).sum();
             assert_eq!(
-                pushed,
+                pushed + buffer.inherited_packets(),
                 counters.counted + counters.refused + counters.dropped + counters.pending + counters.overlap,
                 "the counters must balance"
             );
@@ -168,6 +173,7 @@ impl World<'_> {
         let replaced_from = buffer.replaced_from();
         replaced_from.into_iter().for_each(|from| buffer.leave_to_other_agent(from));
         let agent = &mut self.agents[index];
+        self.tap_disks[agent.tap].serve(&mut buffer, agent.feed, &mut agent.disk_job, self.now);
         while let Some(ack) = buffer.poll_ack() {
             let is_discarded = ack.status == AckStatus::Overlap && buffer.holds_from().is_some();
             if is_discarded && ack.step_start >= self.raft.cluster.lowest_position() {
@@ -276,6 +282,8 @@ impl World<'_> {
             }
             buffer.handle_message(slot, message, self.now);
         }
+        let agent = &mut self.agents[index];
+        self.tap_disks[agent.tap].serve(buffer, agent.feed, &mut agent.disk_job, self.now);
         let is_narrow = current_time < self.agents[index].narrow_until
             && self.agents[index].narrow_to.is_none_or(|to| to == connection.peer.node);
         let (stream, inbound) = (Stream::Tap(connection.link), &self.hosts[connection.peer.node].inbound);

@@ -8,7 +8,7 @@ use crosstap_export::decode_records;
 use crosstap_export::layout::RecordPath;
 use crosstap_packet::FlowKey;
 use crosstap_protocol::ids::ShardId;
-use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_protocol::tap_buffer::{AckStatus, BatchId};
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::{Sharding, runs};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
@@ -147,6 +147,24 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             }
         }
     }
+    for agent in &world.agents {
+        let first = agent.pushed.iter().find(|batch| !batch.slices.is_empty());
+        let began = first.map_or(CaptureTime::MAX, |batch| layout.floor(batch.to - MICROSECOND));
+        for ack in agent.acks.iter().filter(|ack| ack.status == AckStatus::Counted && ack.step_start < began)
+        {
+            let id = (agent.tap, ack.step_start, ack.slice.shard);
+            let is_new = acknowledged.insert(id);
+            match slices.get_mut(&id) {
+                Some((slice, must, true)) if is_new && **slice == ack.slice => {
+                    *must |= ack.step_start >= world.abandoned_before
+                }
+                _ => return Err(Violation::Miscounted(format!("{id:?} was inherited, and not awaited"))),
+            }
+        }
+    }
+    for id in world.slices_that_disks_must_deliver() {
+        slices.entry(id).and_modify(|(_, must, _)| *must = true);
+    }
     let mut bounds: BTreeMap<FlowKey, (u64, u64)> = exported.keys().map(|&key| (key, (0, 0))).collect();
     for ((_, step, _), (slice, must, may)) in slices {
         for run in runs(&slice.bytes, step..step + layout.step) {
@@ -165,6 +183,30 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
         }
     }
     Ok(())
+}
+
+impl World<'_> {
+    /// By tap, step and shard: what has waited on a sound disk, unless the cluster had a reason to go on without it.
+    fn slices_that_disks_must_deliver(&self) -> impl Iterator<Item = (usize, CaptureTime, u16)> {
+        let is_plain = !self.scenario.taps_change
+            && !self.scenario.captures_frames()
+            && !self.pauses.are_allowed
+            && self.bug.is_none()
+            && self.abandoned_before == CaptureTime::ZERO;
+        let disks =
+            self.tap_disks.iter().enumerate().filter(move |(_, disk)| is_plain && disk.slow_from.is_none());
+        disks.flat_map(move |(tap, disk)| {
+            let given_up = self.raft.cluster.taps[tap].given_up;
+            // Of two agents that run side by side, either may be the one that delivers.
+            let is_replaced = move |id: &BatchId| {
+                let others = self.agents.iter().filter(|agent| agent.tap == tap && agent.feed != id.feed);
+                let mut batches = others.flat_map(|agent| &agent.pushed);
+                batches.any(|batch| batch.to == id.to && batch.from > CaptureTime::ZERO && batch.lossy)
+            };
+            let held = disk.has_held.iter().filter(move |(id, _)| id.from >= given_up && !is_replaced(id));
+            held.map(move |&(id, shard)| (tap, self.scenario.layout.floor(id.to - MICROSECOND), shard))
+        })
+    }
 }
 
 fn whole_records_are_right(

@@ -128,6 +128,14 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
     gaps.extend(world.agents.iter().flat_map(|agent| {
         gaps_of_overflow(agent).map(|span| Gap { tap: agent.tap, span, give_up_from: None })
     }));
+    for (tap, disk) in world.tap_disks.iter().enumerate() {
+        gaps.extend(disk.damaged.iter().map(|span| Gap { tap, span: span.clone(), give_up_from: None }));
+        gaps.extend(disk.slow_from.map(|from| Gap {
+            tap,
+            span: CaptureTime::ZERO..NEVER,
+            give_up_from: Some(from),
+        }));
+    }
     let discarders = world.agents.iter().filter(|agent| agent.discarded_until > CaptureTime::ZERO);
     gaps.extend(discarders.map(|agent| Gap {
         tap: agent.tap,

@@ -32,6 +32,8 @@ mod marks;
 mod network;
 mod operator;
 #[cfg(test)]
+mod outages;
+#[cfg(test)]
 mod overload;
 #[cfg(test)]
 mod panics;

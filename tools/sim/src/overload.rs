@@ -51,6 +51,8 @@ fn setup(duration_s: u64, buffer_s: u64, edit: impl FnOnce(&mut Scenario)) -> (S
         slices.map(|slice| slice.bytes.len() as u64 + SLICE_OVERHEAD_BYTES).sum::<u64>()
     });
     scenario.live_buffer_bytes = tap_bytes.max().unwrap() * buffer_s / duration_s;
+    // With a disk, no buffer would overflow.
+    scenario.tap_disk.waits = false;
     (scenario, workload)
 }
 

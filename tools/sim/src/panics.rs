@@ -64,6 +64,7 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
     for seed in 0..4 {
         let mut scenario = scenario(seed, &[]);
         (scenario.live, scenario.live_buffer_bytes) = (seed < 3, 50_000);
+        scenario.tap_disk.waits = false;
         scenario.profile.push_str(",skew=0,duration=240s");
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);

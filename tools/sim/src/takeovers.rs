@@ -105,9 +105,10 @@ fn a_successor_whose_predecessor_has_died_registers_before_the_tap_is_given_up_o
 }
 
 /// The new agents hold for 20 s before the nodes stop. Their buffers last for about `buffer_s`.
-fn upgrade(downtime_s: u64, buffer_s: u64, inspect: impl FnOnce(&World)) {
+fn upgrade(downtime_s: u64, buffer_s: u64, has_disk: bool, inspect: impl FnOnce(&World)) {
     let (at, duration) = (BEGIN + 20 * SECOND, downtime_s * SECOND);
-    let scenario = scenario(1, vec![Fault { at, duration, kind: Kind::PowerCut, node: None, tap: 0 }]);
+    let mut scenario = scenario(1, vec![Fault { at, duration, kind: Kind::PowerCut, node: None, tap: 0 }]);
+    scenario.tap_disk.waits = has_disk;
     let operate = |world: &mut World| {
         for tap in 0..TAPS {
             let slices = world.workload.batches[tap].iter().flat_map(|batch| &batch.slices);
@@ -118,7 +119,7 @@ fn upgrade(downtime_s: u64, buffer_s: u64, inspect: impl FnOnce(&World)) {
             world.agents[TAPS + tap].is_of_other_release = true;
         }
         world.run_until(at + SECOND).unwrap();
-        assert!(has_acks(world, AckStatus::Overlap), "the buffers have filled");
+        assert_eq!(has_acks(world, AckStatus::Overlap), !has_disk, "the buffers have filled");
         world.agents.iter_mut().for_each(|agent| agent.is_of_other_release ^= true);
         world.run_until(at + duration + 10 * SECOND).unwrap();
         (0..TAPS).for_each(|old| world.stop_agent(old));
@@ -128,12 +129,17 @@ fn upgrade(downtime_s: u64, buffer_s: u64, inspect: impl FnOnce(&World)) {
 
 #[test]
 fn an_upgrade_leaves_no_gap_although_the_new_agents_have_discarded_committed_time() {
-    upgrade(2, 24, assert_seamless);
+    upgrade(2, 24, false, assert_seamless);
+}
+
+#[test]
+fn an_upgrade_that_outlasts_the_new_agents_buffers_leaves_no_gap_if_they_have_disks() {
+    upgrade(15, 12, true, assert_seamless);
 }
 
 #[test]
 fn time_that_a_new_agent_has_discarded_before_it_was_committed_is_a_gap_and_is_not_called_lost() {
-    upgrade(15, 12, |world| {
+    upgrade(15, 12, false, |world| {
         assert!(
             (0..TAPS as u16).all(|tap| (MICROSECOND..20 * SECOND).contains(&world.raft.cluster.gap(tap)))
         );

@@ -23,6 +23,7 @@ use crate::parts::history::{AppliedChange, Declarations, GiveUp};
 use crate::parts::host::{Bug, Host};
 use crate::parts::raft::Raft;
 use crate::parts::sink::{FIRST_SINK, Places, SinkLink};
+use crate::parts::tap_disk::TapDisk;
 use crate::pauses::Pauses;
 use crate::processor::Speed;
 use crate::repeats::Repeats;
@@ -57,6 +58,7 @@ pub struct World<'a> {
     /// By tap and the end of a blackout, when its first heartbeat after that reached a node.
     pub heard_again: BTreeMap<(usize, SteadyTime), SteadyTime>,
     pub tap_lag: Vec<Micros>,
+    pub tap_disks: Vec<TapDisk>,
     /// By tap, the id of the file that its next agent would read.
     pub feeds: Vec<u64>,
     pub declarations: Declarations,
@@ -136,6 +138,7 @@ impl<'a> World<'a> {
             begun: Vec::new(),
             blackouts: Vec::new(),
             heard_again: BTreeMap::new(),
+            tap_disks: vec![TapDisk::default(); scenario.taps],
             tap_lag: vec![Micros::ZERO; scenario.taps],
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),

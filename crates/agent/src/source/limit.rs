@@ -1,9 +1,9 @@
 //! Keeps recorded traffic out of the future. The cluster's time would follow it there, and refuse all later packets.
 
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use anyhow::bail;
-use crosstap_timing::{CaptureTime, Micros, SECOND};
+use crosstap_timing::{CaptureTime, Micros, RECONNECT, SECOND};
 
 use crate::shared::{SharedTap, Stopping};
 
@@ -17,11 +17,14 @@ pub(super) struct TimeLimit<'a> {
     latest: CaptureTime,
     /// The time that was too far ahead.
     refused: Option<CaptureTime>,
+    /// A live source waits only so long for the cluster's clock, and then goes by its host's, as a capture does.
+    guesses_from: Option<Instant>,
 }
 
 impl<'a> TimeLimit<'a> {
     pub fn new(shared: &'a SharedTap, max_skew: Micros) -> TimeLimit<'a> {
-        TimeLimit { shared, max_skew, latest: CaptureTime::ZERO, refused: None }
+        let guesses_from = shared.hello.live.then(|| Instant::now() + RECONNECT.to_duration());
+        TimeLimit { shared, max_skew, latest: CaptureTime::ZERO, refused: None, guesses_from }
     }
 
     /// Fails if the input has to end before `time`, or the agent is stopping.
@@ -42,7 +45,7 @@ impl<'a> TimeLimit<'a> {
     }
 
     fn read_clock(&mut self) -> Result<CaptureTime, Stopping> {
-        self.latest = self.shared.wait_for_clocks()?.latest(self.max_skew);
+        self.latest = self.shared.wait_for_clocks(self.guesses_from)?.latest(self.max_skew);
         Ok(self.latest)
     }
 

@@ -18,11 +18,12 @@ use crate::harness::*;
 use crate::live::pcap_syn;
 use crate::live_pipe::LivePipe;
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const LIVE_TAP: &str = "tap --name a --read - --live --spool spool --history history";
+const NO_ROOM: &str = "--buffer 1KiB --outage-size 0";
 
 #[track_caller]
-fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {
         assert!(began.elapsed() < LIMIT, "{what} did not happen");
@@ -45,7 +46,7 @@ fn feed(rig: &Rig, stdin: ChildStdin) -> LivePipe {
     pipe
 }
 
-fn spooled_packets(spool: &Path) -> u64 {
+pub fn spooled_packets(spool: &Path) -> u64 {
     let sink = spool.with_extension("out");
     succeed(crosstap("analyze --out").arg(&sink).arg(spool));
     sightings(&read(&sink, &mut Labels::default()))
@@ -77,7 +78,7 @@ fn what_an_agent_drops_is_doubtful_also_if_its_successor_has_another_spool_direc
     rig.cluster.nodes[0].kill().unwrap();
     let _new = LivePipe::start(&mut rig.command("tap --name a --read - --live --spool other --take-over"));
     wait_until("the successor's start", || rig.dir.path().join("other/.a.hold").exists());
-    let (_old, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
+    let (_old, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} {NO_ROOM}")));
     overflow_into(&rig, &mut pipe, ".spool");
     assert!(!has_spool(&rig, ".lost.spool"), "packets that a successor holds are called lost");
 }
@@ -86,7 +87,7 @@ fn what_an_agent_drops_is_doubtful_also_if_its_successor_has_another_spool_direc
 fn what_an_agent_drops_while_its_successor_waits_is_doubtful() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rig.cluster.nodes[0].kill().unwrap();
-    let (_old, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
+    let (_old, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} {NO_ROOM}")));
     overflow_into(&rig, &mut pipe, ".lost.spool");
     let _new = LivePipe::start(&mut rig.command("tap --name a --read - --live --spool spool --take-over"));
     overflow_into(&rig, &mut pipe, ".doubtful.spool");
@@ -106,7 +107,7 @@ fn an_agent_that_cannot_announce_itself_in_its_spool_directory_still_feeds_its_t
 #[test]
 fn a_lost_spool_becomes_doubtful_when_an_unnoticed_agent_has_taken_the_tap() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let mut command = rig.command(&format!("{LIVE_TAP} --buffer 1KiB"));
+    let mut command = rig.command(&format!("{LIVE_TAP} {NO_ROOM}"));
     let KilledOnDrop(old) = &mut KilledOnDrop(command.stdin(Stdio::piped()).spawn().unwrap());
     let mut pipe = LivePipe::new(old.stdin.take().unwrap());
     rig.cluster.wait_for("commit", LIMIT, |status| status.committed > CaptureTime::ZERO).unwrap();
@@ -136,8 +137,7 @@ fn a_successor_that_cannot_write_its_note_takes_the_tap_all_the_same() {
 fn a_successor_that_waits_alone_spools_what_it_has_no_room_for() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rig.cluster.nodes[0].kill().unwrap();
-    let (_tap, mut pipe) =
-        LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB --take-over")));
+    let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} {NO_ROOM} --take-over")));
     overflow_into(&rig, &mut pipe, ".doubtful.spool");
 }
 
@@ -147,7 +147,7 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
     /// A pipe's feed begins up to this long before its agent.
     const LEAD: Micros = Micros::from_secs(2).plus(BATCH);
     let (mut rig, began) = (Rig::start(1, &["a"], IDLE_TIMEOUT), capture_now() - LEAD);
-    let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
+    let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} {NO_ROOM}")));
     rig.cluster.wait_for("commit", LIMIT, |status| status.committed > CaptureTime::ZERO).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
     let path = rig.dir.path().join("history");

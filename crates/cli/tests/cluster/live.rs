@@ -65,9 +65,9 @@ fn a_live_pipe_exports_while_it_has_only_control_frames_and_spools_what_was_not_
     assert!(counters.contains("what the capture lost is unknown"), "{counters}");
     assert_eq!(["counted", "dropped", "pending"].map(|word| printed_counter(&counters, word)), [2, 1, 1]);
     assert_eq!(printed_counter(&counters, "read"), printed_counter(&counters, "skipped") + 4);
-    for (kind, port) in [("lost", 1027), ("unanswered", 1028)] {
+    for (kind, port) in [("lost.spool", 1027), ("a.packets", 1028)] {
         let files = rig.dir.path().join("spool").read_dir().unwrap().map(|entry| entry.unwrap().path());
-        let files = files.filter(|file| file.to_string_lossy().ends_with(&format!(".{kind}.spool")));
+        let files = files.filter(|file| file.to_string_lossy().ends_with(kind));
         let sink = rig.dir.path().join(kind);
         succeed(crosstap("analyze --out").arg(&sink).args(files));
         let ports: Vec<_> =

@@ -39,6 +39,7 @@ mod silences;
 mod sink;
 mod sites;
 mod spans;
+mod stores;
 mod takeovers;
 mod tap_order;
 mod tunnels;

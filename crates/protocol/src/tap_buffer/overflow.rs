@@ -12,10 +12,15 @@ use super::shard_queue::ShardQueue;
 /// The highest of the shards that trail at least half as far as the last one.
 ///
 /// In an outage those are all of them. If only some stand still, their backlog must not crowd out the shards that go on.
-pub(super) fn shard_to_give_up(queues: &[ShardQueue], captured: Range<CaptureTime>) -> Option<usize> {
+/// Only slices from `from` on can be dropped.
+pub(super) fn shard_to_give_up(
+    queues: &[ShardQueue],
+    captured: Range<CaptureTime>,
+    from: CaptureTime,
+) -> Option<usize> {
     let lag = |queue: &ShardQueue| captured.end.saturating_since(queue.committed.max(captured.start));
-    let most = queues.iter().filter(|queue| queue.can_drop()).map(lag).max()?;
-    queues.iter().rposition(|queue| queue.can_drop() && lag(queue) >= most / 2)
+    let most = queues.iter().filter(|queue| queue.can_drop(from)).map(lag).max()?;
+    queues.iter().rposition(|queue| queue.can_drop(from) && lag(queue) >= most / 2)
 }
 
 #[cfg(test)]

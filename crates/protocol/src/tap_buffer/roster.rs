@@ -62,6 +62,10 @@ impl Roster {
         self.entries[node].standing != Standing::Retired
     }
 
+    pub fn cluster(&self) -> Option<u64> {
+        self.followed
+    }
+
     pub fn called(&self) -> usize {
         (0..self.nodes.len()).filter(|&node| self.is_called(node)).count()
     }

@@ -92,8 +92,9 @@ impl Sender {
         let turn = self.turn.take();
         let first = self.first_unsent(queues, until);
         self.caught_up = if first.is_none() { until } else { CaptureTime::ZERO };
-        let first = first.filter(|&(precedence, _)| {
+        let first = first.filter(|&(precedence, (_, shard))| {
             turn.is_none_or(|turn| !turn.is_over() && precedence <= self.asked_precedence)
+                && !queues[shard.index()].awaits_disk()
         });
         let Some((precedence, from @ (step_start, _))) = first else { return turn.map(|_| ToNode::Yield) };
         if turn.is_none() {
@@ -125,7 +126,7 @@ impl Sender {
     fn step_bytes(&self, queues: &[ShardQueue], precedence: Precedence, step_start: CaptureTime) -> u64 {
         let queues = self.shards.iter().map(|shard| &queues[shard.index()]);
         queues
-            .filter(|queue| queue.next_step() == (precedence, step_start))
+            .filter(|queue| queue.next_step() == (precedence, step_start) && !queue.awaits_disk())
             .map(ShardQueue::next_cost_bytes)
             .sum()
     }
@@ -159,6 +160,7 @@ impl Sender {
             let has_its_share = parts.len() * MESSAGES_PER_STEP >= self.shards.len();
             let most_bytes = if has_its_share { SMALL_MESSAGE_BYTES } else { MESSAGE_BYTES };
             if queue.next_step() == (precedence, step_start)
+                && !queue.awaits_disk()
                 && bytes < most_bytes
                 && cost_bytes < turn.left_bytes()
             {

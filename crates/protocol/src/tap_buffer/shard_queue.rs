@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_slice::{LostDirection, Slice};
 use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND};
 
-use super::{Ack, AckStatus};
+use super::ack::{Ack, AckStatus};
 use crate::ids::ShardId;
 use crate::messages::{Gaps, Part, ShardAck};
 use crate::spans::Spans;
@@ -17,7 +17,14 @@ use crate::turn::{QUIET_PART_BYTES, SLICE_OVERHEAD_BYTES};
 pub(super) struct ShardQueue {
     /// Slices that wait for an ack, each with the start of its step, oldest first.
     pub held: VecDeque<(CaptureTime, Slice)>,
+    /// The time of which any slices are only on the disk.
+    pub away: Spans,
+    /// What is away before this is not waited for.
+    skips_until: CaptureTime,
     pub gaps: Spans,
+    /// The time before this is that of earlier agents. It has `inherited_gaps` in place of `gaps`.
+    inherited_until: CaptureTime,
+    inherited_gaps: Spans,
     /// See [`Gaps::earlier`]. Each goes with every part, until one that covers time after its key has been committed.
     earlier_gaps: Vec<(CaptureTime, Range<CaptureTime>)>,
     /// See [`Gaps::lost_directions`]. Each is kept until the shard has committed some time.
@@ -51,11 +58,83 @@ pub(super) fn cost_bytes(slice: &Slice) -> u64 {
 
 impl ShardQueue {
     pub fn hold(&mut self, step_start: CaptureTime, slice: Slice) {
-        self.held.push_back((step_start, slice));
+        match self.held.back() {
+            Some(&(last, _)) if last > step_start => {
+                self.held.insert(self.index_from(step_start), (step_start, slice))
+            }
+            _ => self.held.push_back((step_start, slice)),
+        }
+    }
+
+    pub fn slice_at(&self, step_start: CaptureTime) -> Option<&Slice> {
+        self.held
+            .get(self.index_from(step_start))
+            .filter(|(start, _)| *start == step_start)
+            .map(|(_, slice)| slice)
+    }
+
+    /// Whether the shard needs the step, and no node has seen it.
+    pub fn is_unsent(&self, step_start: CaptureTime) -> bool {
+        step_start >= self.ever_sent.max(self.committed).max(self.skips_until)
+    }
+
+    /// Leaves the batch of `span` to the disk.
+    pub fn evict(&mut self, span: Range<CaptureTime>, step_start: CaptureTime) -> Option<Slice> {
+        let has_slice = self.slice_at(step_start).is_some();
+        // The file may have a slice that was dropped, which must not come back.
+        if has_slice || !(self.gaps.contains(step_start) || self.inherited_gaps.contains(step_start)) {
+            self.away.insert(span.start.max(self.ever_sent)..span.end);
+        }
+        self.slice_at(step_start)?;
+        self.held.remove(self.index_from(step_start)).map(|(_, slice)| slice)
+    }
+
+    /// The disk has lost the batch of `span`.
+    pub fn lose_away(&mut self, span: Range<CaptureTime>) {
+        self.away.remove(span.clone());
+        self.gaps.insert(span.clone());
+        self.inherited_gaps.insert(span);
+    }
+
+    /// Has the shard refuse all time that is away. Its slices go to the spool once they can be read.
+    pub fn skip_away(&mut self) {
+        for span in self.away.within(self.skips_until..CaptureTime::MAX) {
+            self.unread.insert(span.clone());
+            self.gaps.insert(span.clone());
+            self.inherited_gaps.insert(span);
+        }
+        self.skips_until = self.skips_until.max(self.away.end());
+    }
+
+    pub fn oldest_away(&self) -> Option<CaptureTime> {
+        self.away.iter().next().map(|span| span.start)
+    }
+
+    /// The first time that has to come back from the disk before it can be sent. A paused shard sends no slices.
+    pub fn next_away(&self) -> Option<CaptureTime> {
+        self.away
+            .within(self.sent.max(self.skips_until)..CaptureTime::MAX)
+            .next()
+            .filter(|_| !self.is_paused())
+            .map(|span| span.start)
+    }
+
+    pub fn awaits_disk(&self) -> bool {
+        self.next_away() == Some(self.sent)
+    }
+
+    /// Earlier agents have captured the time before `until`, and all packets of the part that is `sound`.
+    pub fn inherit(&mut self, until: CaptureTime, sound: &Spans, earlier_gaps: &Spans) {
+        let own = std::mem::take(&mut self.earlier_gaps);
+        earlier_gaps.iter().for_each(|gap| self.add_earlier_gap(gap));
+        (self.inherited_until, self.inherited_gaps) = (until, Spans::before(until));
+        sound.iter().for_each(|span| self.inherited_gaps.remove(span));
+        own.into_iter().for_each(|(_, gap)| self.add_earlier_gap(gap));
     }
 
     pub fn add_earlier_gap(&mut self, gap: Range<CaptureTime>) {
-        self.earlier_gaps.push((self.ever_sent.max(gap.end), gap));
+        let start = gap.start.max(self.inherited_until);
+        self.earlier_gaps.push((self.ever_sent.max(self.committed).max(gap.end), start..gap.end.max(start)));
     }
 
     /// Takes it from the batch that ends at `told_by`.
@@ -73,6 +152,11 @@ impl ShardQueue {
         self.held.front().map(|&(step_start, _)| step_start)
     }
 
+    /// In memory or on the disk.
+    pub fn oldest_anywhere(&self) -> Option<CaptureTime> {
+        self.oldest().into_iter().chain(self.oldest_away()).min()
+    }
+
     /// Returns whether the shard now goes to `node`, which must be sent every slice that has no ack.
     pub fn handle_ack(&mut self, node: usize, ack: ShardAck) -> bool {
         let ShardAck { assigned_version, committed, refused, tier, .. } = ack;
@@ -80,6 +164,7 @@ impl ShardQueue {
         if committed >= self.committed {
             (self.committed, self.refused) = (committed, refused);
             self.gaps.forget_before(committed);
+            self.inherited_gaps.forget_before(committed);
             self.tunnels.forget_before(committed);
             self.clock_moves.retain(|&(from, _)| from >= committed);
             self.lost_directions.retain(|&(until, _)| committed <= until);
@@ -104,11 +189,12 @@ impl ShardQueue {
     }
 
     /// The oldest slice, if the cluster has decided on it. `has_predecessor` says that another feed had the tap before,
-    /// and that feed is known to have delivered the time from `overlap_from` on.
+    /// and that feed is known to have delivered the time from `overlap_from` on. From `fed_from` on it has probably done so.
     pub fn pop_acked(
         &mut self,
         has_predecessor: bool,
         overlap_from: CaptureTime,
+        fed_from: CaptureTime,
         step_end: impl Fn(CaptureTime) -> CaptureTime,
     ) -> Option<Ack> {
         let step_start = self.oldest().filter(|&step_start| step_start < self.committed)?;
@@ -122,11 +208,16 @@ impl ShardQueue {
         let is_before_meeting = is_refused
             && self.refused.within(CaptureTime::ZERO..step_start + MICROSECOND).next()
                 == Some(CaptureTime::ZERO..step_start + MICROSECOND);
+        // Its own agent has sent it, and did not live to hear the answer.
+        if is_before_meeting && (fed_from..self.inherited_until).contains(&step_start) {
+            return Some(Ack { status: AckStatus::Overlap, is_doubtful: true, ..ack });
+        }
         if is_before_meeting && step_start >= overlap_from {
             return Some(Ack { status: AckStatus::Overlap, ..ack });
         }
         Some(Ack {
             is_doubtful: has_more
+                || (is_refused && step_start < self.inherited_until)
                 || (is_before_meeting && (has_predecessor || step_start < self.sent_earlier)),
             ..ack
         })
@@ -151,16 +242,20 @@ impl ShardQueue {
         }
     }
 
-    pub fn can_drop(&self) -> bool {
-        self.held.back().is_some_and(|&(step_start, _)| step_start >= self.ever_sent)
+    pub fn can_drop(&self, from: CaptureTime) -> bool {
+        self.held.back().is_some_and(|&(step_start, _)| self.first_droppable(from) <= step_start)
     }
 
-    /// Drops the oldest slice that was never sent, leaving a gap that reaches to the next one.
-    pub fn drop_oldest_unsent(&mut self, captured: CaptureTime) -> Option<Ack> {
-        let index = self.index_from(self.ever_sent);
+    fn first_droppable(&self, from: CaptureTime) -> CaptureTime {
+        from.max(self.ever_sent).max(self.inherited_until)
+    }
+
+    /// Drops the oldest slice in `span` that was never sent, leaving a gap that reaches to the next one.
+    pub fn drop_oldest_unsent(&mut self, span: Range<CaptureTime>) -> Option<Ack> {
+        let index = self.index_from(self.first_droppable(span.start));
         let ack = self.remove(index, AckStatus::Dropped)?;
         self.gaps
-            .insert(ack.step_start..self.held.get(index).map_or(captured, |&(step_start, _)| step_start));
+            .insert(ack.step_start..self.held.get(index).map_or(span.end, |&(step_start, _)| step_start));
         Some(ack)
     }
 
@@ -170,8 +265,7 @@ impl ShardQueue {
 
     /// What [`next_part`](Self::next_part) will cost.
     pub fn next_cost_bytes(&self) -> u64 {
-        let next = self.held.get(self.index_from(self.sent)).filter(|(start, _)| *start == self.sent);
-        next.filter(|_| !self.is_paused()).map_or(QUIET_PART_BYTES, |(_, slice)| cost_bytes(slice))
+        self.slice_at(self.sent).filter(|_| !self.is_paused()).map_or(QUIET_PART_BYTES, cost_bytes)
     }
 
     /// Sends the step at `sent`, and the quiet time that follows it. A paused shard also passes all steps before
@@ -183,7 +277,9 @@ impl ShardQueue {
         // It stays held until the refusal is committed, like any other slice.
         let slice = slice.filter(|_| !self.is_paused());
         let to = unsent.next().map_or(captured, |&(step_start, _)| step_start);
-        let mut gaps = self.gaps.clipped(self.sent..to);
+        let to = self.next_away().map_or(to, |away| away.min(to));
+        let mut gaps = self.gaps.clipped(self.sent.max(self.inherited_until)..to);
+        self.inherited_gaps.within(self.sent..to).for_each(|gap| gaps.insert(gap));
         // The shard has gone back to before an ack, and those slices are gone.
         gaps.insert(self.sent..self.committed.min(to));
         let mut earlier = Spans::default();

@@ -46,9 +46,9 @@ impl TapBuffer {
 
     /// For how long a successor can hold its traffic, at the mean rate of what it holds now. `None` if that is nothing.
     pub fn can_hold(&self) -> Option<Micros> {
-        let held = self.captured - self.oldest()?;
-        let most_us =
-            u128::from(held.as_micros()) * u128::from(self.hold_limit_bytes()) / u128::from(self.held_bytes);
+        let held = self.captured - self.oldest().filter(|_| self.held_bytes + self.disk.away_bytes > 0)?;
+        let most_us = u128::from(held.as_micros()) * u128::from(self.hold_limit_bytes())
+            / u128::from(self.held_bytes + self.disk.away_bytes);
         Some(most_us.try_into().map_or(Micros::MAX, Micros::from_micros))
     }
 
@@ -71,6 +71,7 @@ impl TapBuffer {
     /// Lets go of the slices from `from` on, which the tap's other agent delivers. Call it only at the agent's end.
     pub fn leave_to_other_agent(&mut self, from: CaptureTime) {
         self.release_overlap(from..CaptureTime::MAX, false);
+        self.leave_stored(from);
     }
 
     /// Call it before the batch's slices are queued.
@@ -104,10 +105,10 @@ impl TapBuffer {
         }
     }
 
-    /// A node has welcomed the feed. The shards have had its predecessor's packets from `fed_from` on, if it had one.
-    pub(super) fn end_hold(&mut self, fed_from: Option<CaptureTime>) {
+    /// A node has welcomed the feed.
+    pub(super) fn end_hold(&mut self) {
         let Some(hold) = self.hold.take() else { return };
-        self.overlap_from = fed_from.unwrap_or(CaptureTime::MAX).max(hold.beside_from());
+        self.overlap_from = self.fed_from.max(hold.beside_from());
         // Two clocks put many frames into different batches, whose tallies may agree by chance. Each shard changes
         // feeds where the predecessor's slices end, which can be a batch ahead of this agent's.
         if hold.has_other_clock() {
@@ -139,7 +140,7 @@ impl TapBuffer {
         }
     }
 
-    fn release_overlap(&mut self, span: std::ops::Range<CaptureTime>, is_doubtful: bool) {
+    pub(super) fn release_overlap(&mut self, span: std::ops::Range<CaptureTime>, is_doubtful: bool) {
         for shard in 0..self.queues.len() {
             while let Some(ack) = self.queues[shard].pop_overlap(&span) {
                 self.record_ack(Ack { is_doubtful: is_doubtful || ack.is_doubtful, ..ack });
@@ -148,7 +149,7 @@ impl TapBuffer {
     }
 
     fn oldest(&self) -> Option<CaptureTime> {
-        self.queues.iter().filter_map(ShardQueue::oldest).min()
+        self.queues.iter().filter_map(ShardQueue::oldest_anywhere).min()
     }
 
     fn hold_limit_bytes(&self) -> u64 {

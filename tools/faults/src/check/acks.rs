@@ -6,6 +6,7 @@ use crosstap_agent::history::HistoryEvent;
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_slice::Grid;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::excuses::Excuses;
@@ -39,8 +40,9 @@ pub fn check_counters(
     verdict: &mut Verdict,
 ) -> HashMap<SliceId, Sent> {
     let (mut all, mut overlaps) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+    let mut inherited = Vec::new();
     for agent in &evidence.agents {
-        for (id, sent) in check_agent(evidence, agent, verdict) {
+        for (id, sent) in check_agent(evidence, agent, &mut inherited, verdict) {
             verdict.acknowledged_packets += packets_with(&sent, Some(AckStatus::Counted));
             if sent.ack == Some(AckStatus::Overlap) {
                 overlaps.entry(id).or_default().push(sent);
@@ -55,6 +57,22 @@ pub fn check_counters(
             if other < Some(rank(&sent)) {
                 all.insert(id, sent);
             }
+        }
+    }
+    for &(id, packets, _) in inherited.iter().filter(|(.., ack)| *ack == AckStatus::Counted) {
+        verdict.acknowledged_packets += u64::from(packets);
+        let sent = all.get_mut(&id).filter(|sent| sent.packets == packets);
+        let was_awaited = sent.is_some_and(|sent| sent.ack.replace(AckStatus::Counted).is_none());
+        verdict.require(was_awaited, Check::Books, || {
+            format!("{} was counted from the disk, but no agent awaited that", name(evidence, id))
+        });
+    }
+    // Its answer was lost with its agent, so the next one has found the shard past it. It has to be in the records.
+    for (id, ..) in inherited.iter().filter(|(.., ack)| *ack == AckStatus::Overlap) {
+        if let Some(sent) =
+            all.get_mut(id).filter(|_| !excuses.allows_gap(id.tap, &(id.step..id.step + evidence.step())))
+        {
+            sent.ack.get_or_insert(AckStatus::Counted);
         }
     }
     for (id, copies) in overlaps {
@@ -102,8 +120,32 @@ fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut
     }
 }
 
-fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
+/// The slices that only other agents of its tap have pushed, which it may find on the disk.
+pub fn found_on_disk(evidence: &Evidence, agent: &Agent) -> HashSet<SliceId> {
+    let pushed_by = |agent: &Agent| {
+        let pushes = agent.events.iter().filter_map(|event| match event {
+            HistoryEvent::Pushed { to, slices, .. } => {
+                Some((Grid::new(evidence.step()).floor(*to - MICROSECOND), slices))
+            }
+            _ => None,
+        });
+        let ids = pushes.flat_map(|(step, slices)| slices.iter().map(move |&(shard, _)| (step, shard)));
+        HashSet::<_>::from_iter(ids.map(|(step, shard)| SliceId { tap: agent.tap, shard, step }))
+    };
+    let others =
+        evidence.agents.iter().filter(|other| other.tap == agent.tap && !std::ptr::eq(*other, agent));
+    &others.flat_map(pushed_by).collect::<HashSet<_>>() - &pushed_by(agent)
+}
+
+/// Adds to `inherited` this agent's answers for the slices of others.
+fn check_agent(
+    evidence: &Evidence,
+    agent: &Agent,
+    inherited: &mut Vec<(SliceId, u32, AckStatus)>,
+    verdict: &mut Verdict,
+) -> HashMap<SliceId, Sent> {
     let (mut slices, mut watermark, tap) = (HashMap::new(), CaptureTime::ZERO, agent.tap);
+    let (mut on_disk, mut found) = (found_on_disk(evidence, agent), Vec::new());
     for event in &agent.events {
         match *event {
             HistoryEvent::Start { .. } => {}
@@ -112,20 +154,30 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                     format!("the batches of tap {tap} do not meet at {}", into_run(evidence, from))
                 });
                 watermark = to;
-                let step = crosstap_slice::Grid::new(evidence.step()).floor(to - MICROSECOND);
+                let step = Grid::new(evidence.step()).floor(to - MICROSECOND);
                 for &(shard, packets) in parts {
                     slices.insert(SliceId { tap, shard, step }, Sent { packets, lossy, ack: None });
                 }
             }
             HistoryEvent::Ack { shard, step, packets, status: ack, .. } => {
                 let id = SliceId { tap, shard, step };
+                // Two agents' files may have the same time, and only one of them is sent.
+                if if ack == AckStatus::Overlap { on_disk.contains(&id) } else { on_disk.remove(&id) } {
+                    inherited.push((id, packets, ack));
+                    found.extend((ack != AckStatus::Overlap).then_some(Sent {
+                        packets,
+                        lossy: false,
+                        ack: Some(ack),
+                    }));
+                    continue;
+                }
                 let sent = slices.get_mut(&id).filter(|sent| sent.packets == packets);
                 let was_awaited = sent.is_some_and(|sent| sent.ack.replace(ack).is_none());
                 verdict.require(was_awaited, Check::Books, || {
                     format!("{} was answered twice, or not as it was sent", name(evidence, id))
                 });
             }
-            HistoryEvent::End { ref counters, .. } => {
+            HistoryEvent::End { ref counters, inherited, .. } => {
                 let claims = [
                     (Some(AckStatus::Counted), counters.counted),
                     (Some(AckStatus::Refused), counters.refused),
@@ -133,8 +185,13 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                     (None, counters.pending),
                     (Some(AckStatus::Overlap), counters.overlap),
                 ];
-                let history =
-                    claims.map(|(ack, _)| slices.values().map(|sent| packets_with(sent, ack)).sum::<u64>());
+                let all = || slices.values().chain(&found);
+                let mut history =
+                    claims.map(|(ack, _)| all().map(|sent| packets_with(sent, ack)).sum::<u64>());
+                // The rest of what it has inherited had been answered before, or still waits.
+                let rest = inherited.wrapping_sub(found.iter().map(|sent| u64::from(sent.packets)).sum());
+                let waiting = counters.pending.saturating_sub(history[3]).min(rest);
+                (history[3], history[4]) = (history[3] + waiting, history[4].wrapping_add(rest - waiting));
                 let agree = history == claims.map(|(_, packets)| packets);
                 verdict.require(agree && balances(counters), Check::Books, || {
                     format!("tap {tap} ended with {counters:?}, and its history adds up to {history:?}")

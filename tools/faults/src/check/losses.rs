@@ -1,12 +1,12 @@
 //! Whether a tap that stayed away was given up on, and whether what was not counted is in its spool.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crosstap_agent::history::HistoryEvent;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
-use super::acks::{Sent, SliceId, name};
+use super::acks::{Sent, SliceId, found_on_disk, name};
 use super::excuses::Excuses;
 use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
@@ -59,6 +59,21 @@ pub fn check_spools(evidence: &Evidence, verdict: &mut Verdict) {
                 verdict.require(is_kept || wall.as_capture() > killed - UNSPOOLED, Check::Spool, || {
                     format!("{} was {status:?}, and is in no spool", name(evidence, id))
                 });
+            }
+        }
+    }
+    // What an agent finds on the disk and cannot send, the agent that pushed it may have delivered.
+    let doubtful: HashSet<_> =
+        evidence.spooled.iter().filter(|one| one.is_doubtful).map(SliceId::of).collect();
+    for agent in &evidence.agents {
+        let on_disk = found_on_disk(evidence, agent);
+        for event in &agent.events {
+            if let HistoryEvent::Ack { shard, step, packets, status: AckStatus::Overlap, .. } = *event
+                && let id = (SliceId { tap: agent.tap, shard, step })
+                && on_disk.contains(&id)
+                && doubtful.contains(&id)
+            {
+                unclaimed.entry((id, packets)).and_modify(|copies| *copies = copies.saturating_sub(1));
             }
         }
     }

@@ -51,7 +51,7 @@ pub struct Setup {
     /// Isolated hosts use Cubic, whatever the machine's congestion control is.
     pub uses_cubic: bool,
     pub s3: bool,
-    /// One more option for the last tap's agent. With `None` it is not declared, and does not run.
+    /// Further options for the last tap's agent. With `None` it is not declared, and does not run.
     pub last_tap: Option<&'static str>,
     /// Whether a whole site's share of the taps runs with the last tap.
     pub tap_site: bool,
@@ -158,7 +158,8 @@ impl Rig {
 
     pub fn launch_taps(&mut self, process: &str, names: &str, option: &str) -> anyhow::Result<()> {
         let mut command = self.crosstap(if process == TAP { TAP } else { TAPS });
-        command.args(["tap", "--live", "--name", names, option, "--generate", &self.profile.to_string()]);
+        command.args(["tap", "--live", "--name", names, "--generate", &self.profile.to_string()]);
+        command.args(option.split(' '));
         command.arg("--history").arg(self.dir.join(HISTORIES).join(format!("{process}.jsonl")));
         self.launch(process, command)
     }

@@ -242,7 +242,16 @@ pub const ALL: &[Scenario] = &[
     scenario("takeover-after-leader-dies", USUAL, |rig| takeovers::kill_before(rig, Leader)),
     scenario("takeover-then-leader-dies", USUAL, |rig| takeovers::kill_after(rig, Leader)),
     scenario("takeover-then-owner-dies", USUAL, |rig| takeovers::kill_after(rig, Member)),
-    scenario("tap-overflows", Setup { last_tap: Some("--buffer=400KiB"), ..USUAL }, taps::overflow),
+    scenario(
+        "tap-overflows",
+        Setup { last_tap: Some("--buffer=400KiB --outage-size=0"), ..USUAL },
+        taps::overflow,
+    ),
+    scenario(
+        "tap-outlasts-outage",
+        Setup { last_tap: Some("--buffer=400KiB"), ..LONG },
+        taps::outlast_outage,
+    ),
     scenario("tap-dead", USUAL, taps::dead),
     scenario("tap-restarted", USUAL, taps::restart),
     scenario("tap-and-owner-die", USUAL, |rig| taps::die_with(rig, Follower)),

@@ -85,6 +85,22 @@ pub fn overflow(rig: &mut Rig) -> anyhow::Result<()> {
     rig.wait_for("show dropped packets", dropped).map(drop)
 }
 
+/// The nodes are down for many times as long as the tap's buffer lasts, and its agent is killed meanwhile.
+pub fn outlast_outage(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let from = rig.fault("kill all nodes for 50 s, and meanwhile a tap for 2 s")?;
+    rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
+    rig.at(FAULT_AT + 30);
+    let killed = now();
+    rig.process(TAP).crash()?;
+    rig.at(FAULT_AT + 32);
+    rig.process(TAP).start()?;
+    note_down(rig, killed)?;
+    rig.at(FAULT_AT + 50);
+    rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
+    rig.note(Note::Outage { from, until: now() })
+}
+
 /// Open connections must be exported on time although no tap moves the clock.
 pub fn all_die(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);

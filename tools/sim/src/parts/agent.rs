@@ -7,7 +7,7 @@ use crosstap_cluster::node::LinkId;
 use crosstap_feed::{LiveFeed, PipeRounds};
 use crosstap_protocol::clock::ClusterClock;
 use crosstap_protocol::messages::{ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
+use crosstap_protocol::tap_buffer::{Ack, DiskJob, TapBuffer};
 use crosstap_slice::Batch;
 use crosstap_timing::{CaptureTime, SteadyTime};
 
@@ -16,7 +16,10 @@ use crate::scenario::CaptureFault;
 
 pub struct Agent {
     pub tap: usize,
+    pub feed: u64,
     pub started: SteadyTime,
+    /// What its disk is doing, and since when.
+    pub disk_job: Option<(SteadyTime, DiskJob)>,
     /// `None` once the agent has exited or was killed.
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.

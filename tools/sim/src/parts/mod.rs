@@ -7,3 +7,4 @@ pub mod host;
 pub mod inbound;
 pub mod raft;
 pub mod sink;
+pub mod tap_disk;

@@ -12,6 +12,7 @@ pub use captures::{Capture, CaptureFault, CaptureWay};
 pub use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_protocol::admin::SettingsChange;
+use crosstap_protocol::tap_buffer::DiskUse;
 use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros, SECOND, SteadyTime};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -52,6 +53,8 @@ pub struct Scenario {
     /// One that reads recorded traffic although the others are live, and so is turned away.
     pub recorded_tap: Option<usize>,
     pub live_buffer_bytes: u64,
+    /// What live taps use their disks for.
+    pub tap_disk: DiskUse,
     /// Whether memory is too short for the traffic.
     pub cramped: bool,
     /// How busy an even share of the shards keeps a node's workers.
@@ -304,6 +307,7 @@ impl Scenario {
             replay_age: Micros::ZERO,
             recorded_tap: None,
             live_buffer_bytes: 1 << 30,
+            tap_disk: DiskUse { waits: true, keeps: false },
             cramped: false,
             busy_percent: 0,
             storm: false,

@@ -37,6 +37,8 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     }
     if rng.random_bool(0.25) {
         scenario.live_buffer_bytes = rng.random_range(10_000..100_000);
+        // With a disk, the buffer would not overflow.
+        scenario.tap_disk.waits = false;
     }
 
     let mut fault = |kind, tap| Fault {

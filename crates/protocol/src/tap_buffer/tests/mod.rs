@@ -1,4 +1,5 @@
 mod correction;
+mod disk;
 mod roster;
 mod takeovers;
 mod turns;

@@ -1,0 +1,162 @@
+//! Takes over the batches that earlier agents of the tap have left waiting on the disk, and sends them before its own.
+//!
+//! No lock guards them. They belong to the agent that the cluster has welcomed last, since that fences all others.
+
+use std::cmp::Reverse;
+
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
+
+use super::{BatchId, BatchRead, DiskJob, Note, Running, Stored};
+use crate::spans::Spans;
+use crate::tap_buffer::{Ack, AckStatus, TapBuffer};
+
+/// A tap's watermark stands still while it lists its disk, so it goes on without the list after this long.
+const LIST_WAIT: Micros = Micros::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Inheritance {
+    /// Since when it could have sent.
+    ready_at: Option<SteadyTime>,
+}
+
+/// A waiting batch that this feed does not send. It goes to the spool.
+pub(super) struct Stray {
+    pub id: BatchId,
+    /// Those that have yet to be read.
+    pub shards: Vec<u16>,
+    /// It stays until every shard has committed this. Its own agent may still be running, and take the tap back.
+    pub stays_until: CaptureTime,
+}
+
+impl Stray {
+    pub fn empty(id: BatchId) -> Stray {
+        Stray { id, shards: Vec::new(), stays_until: CaptureTime::ZERO }
+    }
+}
+
+impl TapBuffer {
+    pub(super) fn review_inheritance(&mut self, now: SteadyTime) {
+        let is_ready = self.is_welcome_anywhere() && !self.is_provisional && self.lead_in.is_some();
+        self.disk.inheritance.take_if(|own| {
+            own.ready_at = own.ready_at.or(is_ready.then_some(now));
+            own.ready_at.is_some_and(|ready_at| now >= ready_at + LIST_WAIT)
+        });
+    }
+
+    pub(super) fn poll_list(&mut self, now: SteadyTime) -> Option<DiskJob> {
+        self.review_inheritance(now);
+        self.disk.inheritance.as_ref()?.ready_at?;
+        self.disk.running = Some(Running::List);
+        Some(DiskJob::List)
+    }
+
+    /// The batches must have this feed's sharding and step. A list that comes too late is left to the next agent.
+    pub fn handle_listed(&mut self, mut left: Vec<(BatchId, Note)>) {
+        assert!(matches!(self.disk.running.take(), Some(Running::List)), "no list was asked for");
+        self.send_heartbeats();
+        if self.disk.inheritance.take().is_none() || left.is_empty() {
+            return;
+        }
+        let cluster = self.roster.cluster();
+        let is_ours = |note: &Note| note.cluster.is_none_or(|own| Some(own) == cluster);
+        let began = self.yield_first_step(left.iter().filter(|(_, note)| is_ours(note)));
+        let mut answered = vec![CaptureTime::ZERO; self.queues.len()];
+        for (_, note) in left.iter().filter(|(_, note)| is_ours(note)) {
+            answered.iter_mut().zip(note.shards()).for_each(|(time, own)| *time = own.committed.max(*time));
+        }
+        // In a takeover two agents write the same time, and a shard takes only one slice of it.
+        left.sort_by_key(|(id, note)| (id.to, Reverse(note.packets), id.feed));
+        let (mut last, mut sound) = (None::<BatchId>, vec![Spans::default(); self.queues.len()]);
+        let mut earlier_gaps = Spans::default();
+        for (id, note) in left {
+            let is_awaited = |shard: usize| !is_ours(&note) || answered[shard] < id.to;
+            let shards = (0..).zip(note.shards().take(self.queues.len()));
+            let shards = shards.filter(|&(shard, own)| !own.is_settled && is_awaited(shard));
+            if !is_ours(&note) || id.to > began || last.is_some_and(|last| id.from < last.to) {
+                let shards = shards.map(|(shard, _)| shard as u16).collect();
+                self.disk.strays.push_back(Stray { id, shards, stays_until: id.to });
+                continue;
+            }
+            let is_seam = last.replace(id).is_some_and(|last| last.feed != id.feed);
+            let is_on_time = note.guessed.is_none_or(|guessed| {
+                guessed.host == self.boot_time.host
+                    && guessed.at.abs_diff(self.boot_time.at) <= self.hello.max_skew
+            });
+            for (shard, own) in shards {
+                self.queues[shard].away.insert(id.from..id.to);
+                if is_on_time {
+                    sound[shard].insert(id.from + u64::from(is_seam) * MICROSECOND..id.to);
+                    own.gaps.iter().for_each(|gap| sound[shard].remove(gap));
+                }
+            }
+            note.earlier_gap.iter().for_each(|gap| earlier_gaps.insert(gap.clone()));
+            self.adopt(id, note);
+        }
+        let Some(BatchId { to: until, .. }) = last else { return };
+        for (queue, sound) in self.queues.iter_mut().zip(sound) {
+            queue.inherit(until, &sound, &earlier_gaps);
+            queue.gaps.insert(until..began.max(until + MICROSECOND));
+        }
+        // Their records' deadlines run from when they were sealed, and not from this agent's start.
+        self.seals.add_earlier(*self.disk.stored.keys().next().expect("it has adopted one")..=until);
+        self.note_settled();
+    }
+
+    /// An agent begins somewhere within a step. It leaves that step to an earlier one which has all of it.
+    /// Returns from when on it sends its own batches.
+    fn yield_first_step<'a>(&mut self, mut left: impl Iterator<Item = &'a (BatchId, Note)>) -> CaptureTime {
+        let from = self.lead_in.expect("it was ready");
+        let to = from + self.hello.step;
+        let is_whole =
+            |note: &Note| note.guessed.is_none() && note.shards().all(|own| own.gaps.iter().next().is_none());
+        if to > self.captured
+            || !self.queues.iter().all(|queue| queue.gaps.contains(from))
+            || !left.any(|(id, note)| id.from <= from && id.to == to && is_whole(note))
+        {
+            return from;
+        }
+        self.release_overlap(from..to, false);
+        if self.disk.stored.contains_key(&to) {
+            let id = self.forget_stored(to, AckStatus::Overlap);
+            self.disk.strays.push_front(Stray::empty(id));
+        }
+        if self.disk.unwritten.front().is_some_and(|own| own.batch.to == to) {
+            self.disk.pop_unwritten();
+        }
+        to
+    }
+
+    fn adopt(&mut self, id: BatchId, note: Note) {
+        for queue in &mut self.queues {
+            note.tunnels.iter().for_each(|span| queue.tunnels.insert(span.clone()));
+            note.lost_directions.iter().for_each(|lost| queue.add_lost_direction(lost.clone(), id.to));
+            queue.clock_moves.extend(note.clock_moves.iter().cloned());
+        }
+        self.disk.stored.insert(id.to, Stored { id, away_packets: note.packets, away_bytes: note.bytes });
+        self.disk.away_bytes += note.bytes;
+        self.disk.inherited_packets += note.packets;
+        self.counters.read += note.packets;
+        self.counters.pending += note.packets;
+    }
+
+    pub(super) fn pop_stray(&mut self, is_wanted: impl Fn(&Stray) -> bool) -> Option<Stray> {
+        self.disk.strays.front().filter(|stray| is_wanted(stray) && stray.stays_until <= self.committed())?;
+        self.disk.strays.pop_front()
+    }
+
+    pub(super) fn poll_stray(&mut self) -> Option<DiskJob> {
+        let stray = self.pop_stray(|stray| !stray.shards.is_empty())?;
+        let job = DiskJob::Read { id: stray.id, shards: stray.shards.clone() };
+        self.disk.running = Some(Running::Stray(stray));
+        Some(job)
+    }
+
+    /// Its own are in the books already, and other agents' never are.
+    pub(super) fn handle_stray(&mut self, Stray { id, .. }: Stray, read: Option<BatchRead>) {
+        let (step_start, is_doubtful) = (self.step_of(id.to - MICROSECOND), id.feed != self.hello.feed);
+        let status = if is_doubtful { AckStatus::Overlap } else { AckStatus::Dropped };
+        let slices = read.into_iter().flat_map(|read| read.slices);
+        self.acks.extend(slices.map(|slice| Ack { step_start, slice, status, is_doubtful }));
+        self.disk.strays.push_front(Stray::empty(id));
+    }
+}

@@ -1,0 +1,127 @@
+//! Lets written slices leave memory, and reads them back just before they are sent.
+//!
+//! | memory | |
+//! |---|---|
+//! | over a quarter full | Written slices leave it, the newest first, unless they are about to be sent |
+//! | over half | Only the very next step of each shard stays, and is read only once all before it is answered |
+//!
+//! A slice that has been sent stays until its answer. So one that the disk loses is in no record.
+
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
+
+use super::{BatchId, BatchRead, DiskJob, Running};
+use crate::ids::ShardId;
+use crate::tap_buffer::{AckStatus, ShardQueue, TapBuffer, cost_bytes};
+
+/// How many steps are read beyond a shard's next one.
+const STEPS_AHEAD: u64 = 2;
+
+impl TapBuffer {
+    pub(in crate::tap_buffer) fn evict(&mut self) {
+        let mut before = CaptureTime::MAX;
+        while self.held_bytes > self.capacity.bytes / 4
+            && let Some(&to) = self.disk.resident.range(..before).next_back()
+        {
+            let (step_start, ahead) = (self.step_of(to - MICROSECOND), self.read_ahead());
+            let stored = self.disk.stored.get_mut(&to).expect("a resident batch is stored");
+            let (span, mut some_stay) = (stored.id.from..to, false);
+            for queue in self.queues.iter_mut().filter(|queue| queue.is_unsent(step_start)) {
+                if queue.route.is_some() && span.start <= queue.sent + ahead {
+                    some_stay = true;
+                } else if let Some(slice) = queue.evict(span.clone(), step_start) {
+                    stored.away_packets += u64::from(slice.packets);
+                    stored.away_bytes += cost_bytes(&slice);
+                    self.disk.away_bytes += cost_bytes(&slice);
+                    self.held_bytes -= cost_bytes(&slice);
+                }
+            }
+            if !some_stay {
+                self.disk.resident.remove(&to);
+            }
+            before = to;
+        }
+    }
+
+    fn is_memory_short(&self) -> bool {
+        self.held_bytes > self.capacity.bytes / 2
+    }
+
+    fn read_ahead(&self) -> Micros {
+        if self.is_memory_short() { Micros::ZERO } else { STEPS_AHEAD * self.hello.step }
+    }
+
+    /// What is about to be sent comes first. Then comes what only has to be spooled, since its shard is past it.
+    pub(super) fn poll_read(&mut self, is_spool_idle: bool) -> Option<DiskJob> {
+        if self.disk.stored.is_empty() {
+            return is_spool_idle.then(|| self.poll_stray())?;
+        }
+        let (ahead, is_short) = (self.read_ahead(), self.is_memory_short());
+        let to_send = |queue: &ShardQueue| {
+            let next = queue.next_away().filter(|&next| queue.route.is_some() && next <= queue.sent + ahead);
+            next.filter(|&next| !is_short || queue.oldest().is_none_or(|oldest| oldest >= next))
+        };
+        let to_spool = |queue: &ShardQueue| queue.oldest_away().filter(|&time| time < queue.committed);
+        let first_to_send =
+            self.queues.iter().filter_map(|queue| Some((queue.tier.precedence(), to_send(queue)?)));
+        let read = match first_to_send.min() {
+            Some((_, time)) => Some(self.read_of(time, to_send)),
+            None if !is_spool_idle => return None,
+            None => self.queues.iter().filter_map(to_spool).min().map(|time| self.read_of(time, to_spool)),
+        };
+        let Some((id, shards)) = read else { return self.poll_stray() };
+        self.disk.running = Some(Running::Read { id, shards: shards.clone() });
+        Some(DiskJob::Read { id, shards })
+    }
+
+    /// The batch that has `time`, and the shards that want some of it.
+    fn read_of(
+        &self,
+        time: CaptureTime,
+        wanted: impl Fn(&ShardQueue) -> Option<CaptureTime>,
+    ) -> (BatchId, Vec<u16>) {
+        let id = self.stored_at(time).expect("time that is away is stored").id;
+        (id, self.shards_where(|queue| wanted(queue).is_some_and(|time| (id.from..id.to).contains(&time))))
+    }
+
+    /// `None` if the file is gone, or does not say which slices it has. What cannot be read is dropped, and a gap.
+    pub fn handle_read(&mut self, read: Option<BatchRead>) {
+        let (id, shards) = match self.disk.running.take() {
+            Some(Running::Read { id, shards }) => (id, shards),
+            Some(Running::Stray(stray)) => return self.handle_stray(stray, read),
+            _ => panic!("no read was running"),
+        };
+        let (span, step_start) = (id.from..id.to, self.step_of(id.to - MICROSECOND));
+        let Some(stored) = self.disk.stored.get_mut(&id.to) else { return };
+        let Some(BatchRead { slices, damaged }) = read else {
+            let lacking = self.queues.iter_mut().filter(|queue| queue.away.contains(step_start));
+            lacking.for_each(|queue| queue.lose_away(span.clone()));
+            let packets = std::mem::take(&mut stored.away_packets);
+            self.disk.away_bytes -= std::mem::take(&mut stored.away_bytes);
+            return self.count_unreadable(id, packets);
+        };
+        let lost_packets: u64 = damaged.iter().map(|&(_, packets)| u64::from(packets)).sum();
+        let bytes: u64 = slices.iter().map(cost_bytes).sum();
+        stored.away_packets -=
+            lost_packets + slices.iter().map(|slice| u64::from(slice.packets)).sum::<u64>();
+        // A later release may code the slices that it inherits in more bytes.
+        let away_bytes = bytes.min(stored.away_bytes);
+        (stored.away_bytes, self.disk.away_bytes) =
+            (stored.away_bytes - away_bytes, self.disk.away_bytes - away_bytes);
+        self.held_bytes += bytes;
+        self.disk.resident.insert(id.to);
+        self.count_unreadable(id, lost_packets);
+        damaged.into_iter().for_each(|(shard, _)| self.queues[usize::from(shard)].lose_away(span.clone()));
+        slices.into_iter().for_each(|slice| self.queues[usize::from(slice.shard)].hold(step_start, slice));
+        for shard in shards.into_iter().map(ShardId) {
+            self.queues[shard.index()].away.remove(span.clone());
+            self.release_acked(shard);
+        }
+    }
+
+    /// An earlier agent that is still running removes the files for which it gets its answers.
+    fn count_unreadable(&mut self, id: BatchId, packets: u64) {
+        let is_delivered = id.feed != self.hello.feed && self.committed() >= id.to;
+        let status = if is_delivered { AckStatus::Overlap } else { AckStatus::Dropped };
+        self.count_answer(self.step_of(id.to - MICROSECOND), packets, status);
+    }
+}

@@ -1,0 +1,115 @@
+//! What the simulator cannot show of the disk: other clusters, and clocks that nothing has checked.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::messages::Introduction;
+use crate::tap_buffer::{BatchId, BatchRead, BatchWrite, BootTime, DiskJob, DiskUse};
+
+type Files = BTreeMap<BatchId, BatchWrite>;
+
+/// It follows `cluster`, and has room for two of its slices.
+fn agent(feed: u64, cluster: u64, boot_time: BootTime) -> TapBuffer {
+    let hello = Hello { feed, live: true, shards: 1, step: SECOND, max_skew: SECOND / 4, span: None };
+    let node = NodeAddress { name: "a".into(), address: "a".into() };
+    let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(250));
+    buffer.use_disk(DiskUse { waits: true, keeps: false });
+    assert!(buffer.follows(0, Introduction { cluster }, SteadyTime::ZERO));
+    buffer.boot_time = boot_time;
+    buffer
+}
+
+fn serve(buffer: &mut TapBuffer, files: &mut Files) {
+    let now = SteadyTime::from_secs(1000);
+    while let Some(job) = buffer.poll_disk(true, now) {
+        match job {
+            DiskJob::List => {
+                let others = files.values().filter(|file| file.id.feed != buffer.hello.feed);
+                buffer.handle_listed(others.map(|file| (file.id, file.note.clone().unwrap())).collect());
+            }
+            DiskJob::Write(write) => {
+                files.insert(write.id, write);
+                buffer.handle_written(true, now);
+            }
+            DiskJob::Read { id, .. } => {
+                buffer.handle_read(Some(BatchRead { slices: files[&id].slices.clone(), damaged: Vec::new() }))
+            }
+            DiskJob::Release(id) => _ = files.remove(&id),
+        }
+    }
+}
+
+/// The files of seconds 1 to 4.
+fn captured_in_an_outage(buffer: &mut TapBuffer) -> Files {
+    let mut files = Files::new();
+    for second in 1..5 {
+        push(buffer, second);
+        serve(buffer, &mut files);
+    }
+    assert_eq!((files.len(), buffer.counters().dropped), (4, 0));
+    files
+}
+
+/// The next agent begins at second 8. Returns the seconds of the packets that it sends, and those of its gaps.
+fn inherit(mut next: TapBuffer, files: &mut Files) -> (TapBuffer, Vec<u64>, Vec<u64>) {
+    next.push(Batch { to: at(8), lossy: true, ..Batch::default() }, SteadyTime::ZERO);
+    next.handle_connected(0);
+    next.hear(0, welcome(true));
+    let (mut packets, mut gaps, mut committed) = (Vec::new(), Spans::default(), at(1));
+    while committed < at(8) {
+        next.hear(0, ack(1, committed.since_zero().as_secs(), Spans::before(at(1))));
+        serve(&mut next, files);
+        let before = committed;
+        for message in sent(&mut next, 0) {
+            let ToNode::Data(data) = message else { continue };
+            let part = &data.parts[0];
+            packets.extend((part.packets > 0).then(|| data.step_start.since_zero().as_secs()));
+            part.gaps.missed.iter().for_each(|gap| gaps.insert(gap));
+            committed = data.step_start + part.covers;
+        }
+        assert!(committed > before, "it is stuck");
+    }
+    next.hear(0, ack(1, 8, Spans::before(at(1))));
+    serve(&mut next, files);
+    (next, packets, (1..8).filter(|&second| gaps.contains(at(second))).collect())
+}
+
+const BOOT: BootTime = BootTime { host: 1, at: CaptureTime::from_secs(100) };
+
+#[test]
+fn batches_on_a_clock_that_nothing_has_checked_are_whole_only_if_the_next_agent_can_check_it() {
+    let rebooted = BootTime { host: 2, ..BOOT };
+    let stepped = BootTime { at: BOOT.at + SECOND, ..BOOT };
+    for (was_guessing, boot_time, is_whole) in
+        [(true, BOOT, true), (true, rebooted, false), (true, stepped, false), (false, rebooted, true)]
+    {
+        let mut first = agent(1, 7, BOOT);
+        first.is_provisional = was_guessing;
+        let mut files = captured_in_an_outage(&mut first);
+        let (next, packets, gaps) = inherit(agent(2, 7, boot_time), &mut files);
+        assert_eq!((packets, gaps), (vec![1, 2, 3, 4], Vec::from_iter(if is_whole { 5..8 } else { 1..8 })));
+        assert_eq!((next.counters().counted, next.counters().pending, files.len()), (4, 0, 0));
+    }
+}
+
+#[test]
+fn batches_for_a_cluster_that_has_since_been_founded_anew_go_to_a_doubtful_spool() {
+    let mut files = captured_in_an_outage(&mut agent(1, 7, BOOT));
+    let (mut next, packets, gaps) = inherit(agent(2, 8, BOOT), &mut files);
+    assert_eq!((packets, gaps, files.len()), (vec![], Vec::from_iter(1..8), 0));
+    assert_eq!(std::iter::from_fn(|| next.poll_ack()).filter(|ack| ack.is_doubtful).count(), 4);
+}
+
+#[test]
+fn batches_on_a_clock_that_proves_wrong_leave_the_disk_for_the_spool() {
+    let mut buffer = agent(1, 7, BOOT);
+    buffer.is_provisional = true;
+    let mut files = captured_in_an_outage(&mut buffer);
+    buffer.start_over();
+    serve(&mut buffer, &mut files);
+    let mut dropped =
+        Vec::from_iter(std::iter::from_fn(|| buffer.poll_ack()).map(|ack| (ack.step_start, ack.status)));
+    dropped.sort_by_key(|&(step_start, _)| step_start);
+    assert_eq!(dropped, [1, 2, 3, 4].map(|second| (at(second), AckStatus::Dropped)));
+    assert_eq!((buffer.counters().dropped, buffer.counters().pending, files.len()), (4, 0, 0));
+}

@@ -1,0 +1,41 @@
+# The tap's store
+
+**A tap writes a batch to its disk when the answer is overdue, and any later agent sends it as part of its own feed.** The same files, kept, show the packets behind a record.
+
+## The problem
+
+Up to 0.8.0 a tap's only copy of an unanswered packet was in memory. An outage of over 44 s at full load dropped packets to a spool that the cluster never took back, and an agent that died meanwhile lost all that it held.
+And a record could not show its evidence: of eight staged complaints, one could be read from it.
+
+## Sending again
+
+| Question | Options | Choice |
+|---|---|---|
+| Whose feed are the old batches? | Resume the dead agent's feed id, or send them in the new feed | The new feed. A shard takes a tap's time once, whichever feed brings it, so no message and no node changes. A resumed id would give exact answers for the last batch or two. But it needs proof that the old agent is dead, and a way out if a third has fenced it |
+| Who may send a directory's files? | A lock on the directory, a lock for each feed, or none | None. A lock on the directory leaves a successor without a disk while its predecessor hangs. With a lock for each feed, a second plain agent fences the first and cannot send its backlog. The cluster's welcome fences all others, so the agent lists the files after that |
+| When is a batch written? | Always, or when overdue | After 5 s, and at once while no node answers. Always costs 2.2 TB of writes a day at a full tap, for a loss of 2 s in place of 7 in one case |
+| What does memory hold of a batch on disk? | An entry for each slice, or spans of time for each shard | Spans. An entry costs 96 B, as much as a thin tap's slice, so its ten minutes would not fit a buffer for one |
+| What if the disk cannot be read fast enough? | A timeout, or only `max-lag` | A slow disk makes the tap lag, as a narrow link does. For a hung one that was tried too, and lost: each give-up moved the tap on, so it seemed punctual and was waited for again, while its buffer dropped new packets. After 20 s the tap now has the shards refuse that time |
+| May a sent slice leave memory? | | No. If the disk then lost it, the answer could say "counted" of a gap |
+| May a written slice be dropped? | | No. It would be in a `lost` spool, and a later agent would send it |
+
+A file's note has what its slices lack: each shard's gaps and committed position, tunnels, lost directions, the clock's moves, the cluster, and whether the clock was only a guess.
+An agent that starts in an outage cannot check its clock. The next one checks it afterwards, by when each says that the host was booted.
+
+The simulator showed two faults in the first design:
+
+- A successor's first step is partial, and its predecessor's file of that step is whole. Taking only the time before the successor's start lost those packets.
+- Two plain agents that both start in an outage can each be welcomed in turn. So a file that one cannot send must stay until the cluster is past it.
+
+## Keeping
+
+One file has one batch: a table of slices with checksums, an index from address to shards, and the slices. So expiry and answers only delete or rename, and nothing is ever appended to.
+A hole needs no record: it is time without a whole file.
+
+The prototype, on 0.8.0 and an overloaded machine, for each batch of 2 s and 12.4 M packets:
+
+| | |
+|---|---|
+| Bytes | 51 MB, of which 2.8 MB are index |
+| CPU for parsing and coding; for the index; for checksums, writing and syncing | 0.98 to 1.7 s; 44 to 74 ms; 20 to 37 ms |
+| Finding a connection; an address by the index; an address by reading every slice | 0.4 to 0.7 ms; 0.8 ms; 40 to 90 ms |

@@ -1,0 +1,192 @@
+//! Outages of all nodes that outlast the taps' buffers, while agents die and their disks fail.
+
+use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_timing::{MILLISECOND, Micros, SECOND};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::check;
+use crate::gaps::Gap;
+use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::{RandomTimes, at};
+use crate::workload::Workload;
+use crate::world::World;
+
+/// About 16 s of a tap's traffic.
+const BUFFER_BYTES: u64 = 20_000;
+/// An agent that is killed loses its open batch, and the one that is on its way to the disk.
+const LAST_SECONDS: Micros = Micros::from_secs(6);
+
+fn fault(kind: Kind, start: u64, length: u64) -> Fault {
+    Fault { at: at(start), duration: length * SECOND, kind, node: Some(0), tap: 0 }
+}
+
+/// All nodes are off from second 20 on, for so many seconds.
+fn scenario(seed: u64, seconds: u64, faults: &[Fault]) -> Scenario {
+    Scenario {
+        profile: format!("carrier,packets=20,data=30%,seed={seed},taps=3,pps=150,duration={}s", seconds + 80),
+        storm: true,
+        faults: [&[fault(Kind::PowerCut, 20, seconds)], faults].concat(),
+        live_buffer_bytes: BUFFER_BYTES,
+        ..Scenario::calm(seed, 3, 3, 8)
+    }
+}
+
+/// Checks every promise of a run in which `operate` has acted, and then lets `inspect` see it.
+fn play(scenario: &Scenario, operate: impl FnOnce(&mut World), inspect: impl FnOnce(&World)) {
+    let workload = Workload::new(scenario);
+    let mut world = World::new(scenario, &workload, false);
+    operate(&mut world);
+    let result = world.run().and_then(|()| check::promises(&mut world));
+    result.unwrap_or_else(|violation| panic!("seed {}, {:?}: {violation:?}", scenario.seed, scenario.faults));
+    inspect(&world);
+}
+
+fn packets(world: &World, status: AckStatus) -> u64 {
+    let acks = world.agents.iter().flat_map(|agent| &agent.acks);
+    acks.filter(|ack| ack.status == status).map(|ack| u64::from(ack.slice.packets)).sum()
+}
+
+fn assert_only_gap(world: &World, most: Micros) {
+    let (seed, gaps) = (world.scenario.seed, [0, 1, 2].map(|tap| world.raft.cluster.gap(tap)));
+    assert!(gaps[0] <= most && gaps[1..] == [Micros::ZERO; 2], "seed {seed}: {gaps:?}, not {most:?}");
+    assert!(world.give_ups.is_empty(), "seed {seed}");
+    assert_eq!(packets(world, AckStatus::Dropped), 0, "seed {seed}");
+    assert!(world.tap_disks.iter().all(|disk| disk.files.is_empty()), "seed {seed}");
+}
+
+#[test]
+fn with_no_fault_nothing_is_written() {
+    let scenario = Scenario { faults: Vec::new(), live_buffer_bytes: 1 << 30, ..scenario(0, 0, &[]) };
+    let take_over = |world: &mut World| {
+        world.run_until(at(30)).unwrap();
+        world.start_successor(0);
+    };
+    play(&scenario, take_over, |world| assert!(world.tap_disks.iter().all(|disk| disk.has_held.is_empty())));
+}
+
+#[test]
+fn an_outage_of_ten_times_the_buffer_loses_nothing_and_without_a_disk_it_does() {
+    play(&scenario(0, 160, &[]), |_| {}, |world| assert_only_gap(world, Micros::ZERO));
+    let scenario = Scenario { tap_disk: Default::default(), ..scenario(0, 160, &[]) };
+    play(&scenario, |_| {}, |world| assert!(packets(world, AckStatus::Dropped) > 4000));
+}
+
+#[test]
+fn agents_that_are_killed_in_an_outage_lose_only_their_downtime_and_last_seconds() {
+    for keeps in [false, true] {
+        let kills = [fault(Kind::TapRestart, 60, 9), fault(Kind::TapRestart, 120, 3)];
+        let mut scenario = scenario(1, 160, &kills);
+        scenario.tap_disk.keeps = keeps;
+        play(&scenario, |_| {}, |world| assert_only_gap(world, 12 * SECOND + 2 * LAST_SECONDS));
+    }
+}
+
+#[test]
+fn an_agent_that_is_killed_while_it_sends_from_its_disk_doubles_nothing() {
+    for millis in (0..2400).step_by(300) {
+        let kill = Fault { at: at(82) + millis * MILLISECOND, ..fault(Kind::TapRestart, 0, 1) };
+        let slow = |world: &mut World| world.tap_disks[0].delay = 100 * MILLISECOND;
+        play(&scenario(2, 60, &[kill]), slow, |world| assert_only_gap(world, SECOND + 2 * LAST_SECONDS));
+    }
+}
+
+#[test]
+fn a_successor_sends_what_its_predecessor_has_left_if_that_dies_in_the_outage() {
+    for predecessor_dies in [false, true] {
+        let operate = |world: &mut World| {
+            world.run_until(at(50)).unwrap();
+            world.start_successor(0);
+            world.run_until(at(90)).unwrap();
+            if predecessor_dies {
+                world.stop_agent(0);
+                // The nodes give it 3 s to call, and meanwhile go on without the tap.
+                let span = world.capture_time(at(48))..world.capture_time(at(150));
+                world.missing_from_new_runs.push(Gap { tap: 0, span, give_up_from: Some(at(150)) });
+            }
+        };
+        let scenario = scenario(3, 120, &[]);
+        play(&scenario, operate, |world| assert_only_gap(world, u64::from(predecessor_dies) * LAST_SECONDS));
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_when_the_nodes_return_costs_the_backlog_and_nothing_later() {
+    let hang = |world: &mut World| {
+        world.run_until(at(75)).unwrap();
+        (world.tap_disks[0].hangs_until, world.tap_disks[0].slow_from) = (at(135), Some(at(75)));
+    };
+    play(&scenario(4, 60, &[]), hang, |world| {
+        let (agent, during) = (&world.agents[0], world.capture_time(at(120))..world.capture_time(at(130)));
+        let pushed =
+            agent.pushed.iter().filter(|batch| during.contains(&batch.from)).flat_map(|batch| &batch.slices);
+        let counted = agent
+            .acks
+            .iter()
+            .filter(|ack| ack.status == AckStatus::Counted && during.contains(&ack.step_start));
+        assert_eq!(counted.count(), pushed.count().max(1));
+        assert!(world.give_ups.is_empty());
+        assert!(packets(world, AckStatus::Refused) > 0 && world.tap_disks[0].files.is_empty());
+    });
+}
+
+/// Agents are killed, usurped and replaced, nodes fail again, and in half of the seeds tap 0's disk has faults.
+fn play_seed(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let seconds = rng.random_range(10..70);
+    let kinds = [
+        Kind::TapRestart,
+        Kind::TapRestart,
+        Kind::TapUsurped,
+        Kind::Kill,
+        Kind::PowerCut,
+        Kind::TapLosesPackets,
+    ];
+    let mut faults = Vec::from_iter((0..rng.random_range(1..5)).map(|_| Fault {
+        at: rng.random_instant(at(10)..at(seconds + 30)),
+        duration: rng.random_duration(Micros::ZERO..12 * SECOND),
+        kind: kinds[rng.random_range(0..kinds.len())],
+        node: None,
+        tap: rng.random_range(0..2),
+    }));
+    faults.sort_by_key(|fault| fault.at);
+    let mut scenario = scenario(seed, seconds, &faults);
+    scenario.live_buffer_bytes = rng.random_range(BUFFER_BYTES / 2..3 * BUFFER_BYTES);
+    scenario.tap_disk.keeps = rng.random_bool(0.3);
+    let operate = |world: &mut World| {
+        while seed % 2 == 1 && world.now < at(seconds + 30) {
+            world.run_until(world.now + rng.random_duration(SECOND..15 * SECOND)).unwrap();
+            let (now, disk) = (world.now, &mut world.tap_disks[0]);
+            (disk.is_full, disk.delay) = (false, Micros::ZERO);
+            disk.slow_from.get_or_insert(now);
+            match rng.random_range(0..5) {
+                0 => disk.is_full = true,
+                1 => disk.delay = rng.random_duration(Micros::ZERO..3 * SECOND),
+                2 => disk.hangs_until = now + rng.random_duration(SECOND..40 * SECOND),
+                _ => {
+                    for (id, file) in &mut disk.files {
+                        if rng.random_bool(0.2) {
+                            file.unreadable = rng.random_bool(0.5).then(|| vec![rng.random_range(0..8)]);
+                            disk.damaged.push(id.from..id.to);
+                        }
+                    }
+                }
+            }
+        }
+        world.tap_disks[0].delay = Micros::ZERO;
+    };
+    play(&scenario, operate, |_| {});
+}
+
+#[test]
+fn the_promises_hold_through_outages_with_kills_and_faults_of_a_taps_disk() {
+    (0..40).for_each(play_seed);
+}
+
+#[test]
+#[ignore = "takes some minutes"]
+fn the_promises_hold_through_many_more_outages() {
+    let failed =
+        Vec::from_iter((40..600).filter(|&seed| std::panic::catch_unwind(|| play_seed(seed)).is_err()));
+    assert!(failed.is_empty(), "{failed:?}");
+}
