@@ -9,6 +9,10 @@ use crate::bounds::{Bounds, UNBOUND};
 const ROUNDING: i64 = 2;
 /// A clock that is bounded from one side only goes so far beyond that bound, since half of the delays are shorter.
 const MARGIN: i64 = 250;
+/// Two moves are alike if they differ by at most one part in so many.
+const ALIKE: u64 = 8;
+/// So many of the clocks that would be moved are tried as the one that stays.
+const MOST_RIVALS: usize = 4;
 
 /// What is known of a clock beside its bounds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,22 +97,20 @@ impl Bounds {
             (clocks[tap].is_unset, faults(tap), current[tap] != 0, clocks[tap].doubt, eccentricity(tap))
         });
 
-        let mut moves = vec![None; clocks.len()];
-        for &tap in &order {
-            moves[tap] = left.room(tap, &moves).allows(0).then_some(0);
-        }
-        let mut moved = Vec::<usize>::new();
-        // The middle of the narrowest bounds is least in doubt, so the clocks that agree with it follow that.
-        let mut wrong = Vec::from_iter(order.iter().copied().filter(|&tap| moves[tap].is_none()));
-        wrong.sort_by_cached_key(|&tap| left.room(tap, &moves).width());
-        for tap in wrong {
-            // Clocks that agree with each other move together, as those of one site or one host.
-            let room = left.room(tap, &moves);
-            let agreeing =
-                moved.iter().filter(|&&other| left.most[tap][other].min(left.most[other][tap]) >= 0);
-            let together = agreeing.filter_map(|&other| moves[other]).find(|&by| room.has_inside(by));
-            moves[tap] = together.or(room.middle());
-            moved.push(tap);
+        let mut moves = left.moves_in(&order);
+        // Where as many clocks stay either way, one fault is likelier than two: the wrong ones are then off alike.
+        let is_free = |&tap: &usize| !clocks[tap].is_unset && clocks[tap].doubt == 0 && current[tap] == 0;
+        let rivals =
+            Vec::from_iter(order.iter().copied().filter(|&tap| moves[tap] != Some(0)).filter(is_free));
+        for first in rivals.into_iter().take(MOST_RIVALS) {
+            let order =
+                Vec::from_iter([first].into_iter().chain(order.iter().copied().filter(|&tap| tap != first)));
+            let other = left.moves_in(&order);
+            let [(moved, amounts), (others_moved, others_amounts)] =
+                [&moves, &other].map(|own| faults_of(own));
+            if others_moved <= moved && others_amounts < amounts {
+                moves = other;
+            }
         }
         // A clock that has been set right needs its correction no more.
         for &tap in order.iter().rev().filter(|&&tap| current[tap] != 0) {
@@ -122,6 +124,28 @@ impl Bounds {
             }
         }
         current.iter().zip(moves).map(|(own, by)| SignedMicros::from_micros(own + by.unwrap_or(0))).collect()
+    }
+
+    /// Lets each clock in this `order` stay if it agrees with those that have, and moves the others.
+    fn moves_in(&self, order: &[usize]) -> Vec<Option<i64>> {
+        let mut moves = vec![None; order.len()];
+        for &tap in order {
+            moves[tap] = self.room(tap, &moves).allows(0).then_some(0);
+        }
+        let mut moved = Vec::<usize>::new();
+        // The middle of the narrowest bounds is least in doubt, so the clocks that agree with it follow that.
+        let mut wrong = Vec::from_iter(order.iter().copied().filter(|&tap| moves[tap].is_none()));
+        wrong.sort_by_cached_key(|&tap| self.room(tap, &moves).width());
+        for tap in wrong {
+            // Clocks that agree with each other move together, as those of one site or one host.
+            let room = self.room(tap, &moves);
+            let agreeing =
+                moved.iter().filter(|&&other| self.most[tap][other].min(self.most[other][tap]) >= 0);
+            let together = agreeing.filter_map(|&other| moves[other]).find(|&by| room.has_inside(by));
+            moves[tap] = together.or(room.middle());
+            moved.push(tap);
+        }
+        moves
     }
 
     /// Each clock's offset, given what [`solve`](Self::solve) has returned. A sound clock has one only if it is bounded
@@ -153,6 +177,14 @@ impl Bounds {
             high: placed().filter_map(|(other, by)| Some(by + bound(self.most[other][tap])?)).min(),
         }
     }
+}
+
+/// How many clocks are moved, and by how many different amounts.
+fn faults_of(moves: &[Option<i64>]) -> (usize, usize) {
+    let mut amounts = Vec::from_iter(moves.iter().flatten().filter(|&&by| by != 0));
+    amounts.sort_unstable();
+    let is_alike = |a: &&i64, b: &&i64| a.abs_diff(**b) <= a.unsigned_abs() / ALIKE;
+    (amounts.len(), amounts.chunk_by(is_alike).count())
 }
 
 #[derive(Clone, Copy)]

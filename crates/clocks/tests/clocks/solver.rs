@@ -63,3 +63,15 @@ fn a_clock_that_is_far_off_is_moved_although_the_others_differ_by_a_hair() {
         "{corrections_ms:?}"
     );
 }
+
+/// Uploads pass taps 0 and 1, and their ACKs 2 and 3. So nothing bounds the way from an ACK to the next segment.
+#[test]
+fn half_of_the_clocks_are_taken_to_be_off_alike() {
+    let (errors_ms, mut bounds) = ([0, -250, 0, -250], Bounds::none(4));
+    for (from, to, ms) in [(0, 1, 2), (2, 3, 2), (0, 2, 8), (0, 3, 10), (1, 2, 6), (1, 3, 8)] {
+        bounds.add(from, to, SignedMicros::from_millis(ms + errors_ms[to] - errors_ms[from]));
+    }
+    let corrections = bounds.solve(&[Clock::default(); 4]);
+    let left_ms = [0, 1, 2, 3].map(|tap| errors_ms[tap] - corrections[tap].as_millis());
+    assert!(left_ms.iter().all(|ms| ms.abs_diff(left_ms[0]) <= 8), "{corrections:?}");
+}

@@ -363,7 +363,9 @@ impl PairMut<'_> {
             SeenFlags::SYN_ACK => true,
             _ => false,
         };
-        let direct = (answered && is_ordinary(segment)).then_some(segment.short_time() - sender.last);
+        // No timer has sent a quick retry, so the first try is the one that was answered.
+        let sent = || if sender.has(SeenFlags::QUICK_RETRY) { first } else { sender.last };
+        let direct = (answered && is_ordinary(segment)).then(|| segment.short_time() - sent());
         direct.or_else(|| self.request_rtt(segment, first))
     }
 

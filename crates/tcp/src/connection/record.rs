@@ -6,6 +6,7 @@ use crosstap_timing::{ShortMicros, SignedShortMicros};
 
 use crate::connection::handshake::handshake;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::dedup::vantages::LayeredCount;
 use crate::rtt::{RttStats, SideColumns};
 use crate::seq::MAX_JUMP;
 use crate::sequence::{CaptureLoss, Hole};
@@ -209,7 +210,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let vantages = sender.vantages.as_deref();
     let (copies, copied_bytes) = vantages.map_or((0, 0), |vantages| (vantages.copies, vantages.copied_bytes));
     let (mut copies, mut copied_bytes) = counters.old.add_to(copies, copied_bytes);
-    let correction = vantages.and_then(|vantages| vantages.correction(peer));
+    let mut correction = vantages.and_then(|vantages| vantages.correction(peer));
     if let (bytes @ 1.., None) = (sender.doubtful_copied_bytes(), correction) {
         (copies, copied_bytes, counters.repeats) = (copies - 1, 0, counters.repeats.saturating_add(1));
         counters.count_retransmissions(1, bytes);
@@ -239,6 +240,22 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         maybe_copies =
             copied_bytes.saturating_sub(before).div_ceil(payloads.longest_unmerged().into()) as u32;
     }
+    let layered = vantages.and_then(|vantages| vantages.layered_count(sender));
+    if let Some(LayeredCount { volume, counters: own, .. }) = layered {
+        copies = sender.sightings.saturating_sub_signed(volume.packets);
+        copied_bytes = sender.sighted_bytes.saturating_sub_signed(volume.bytes);
+        (counters, maybe_copies, correction) = (own, 0, None);
+        peer.count_needless_syn_acks(sender, payloads, &mut counters.spurious);
+    }
+    let mut doubts_repeats = correction.is_some_and(|own| own.doubts_repeats);
+    if let Some(volume) =
+        vantages.filter(|_| layered.is_none()).and_then(|own| own.volume_of_two_routes(sender, peer))
+    {
+        copies = sender.sightings.saturating_sub_signed(volume.packets);
+        let before =
+            std::mem::replace(&mut copied_bytes, sender.sighted_bytes.saturating_sub_signed(volume.bytes));
+        doubts_repeats |= before != copied_bytes;
+    }
     let bytes = sender.sighted_bytes.saturating_sub(copied_bytes);
     let least = vantages.map(|vantages| vantages.least_volume(sender, bytes, has_frames)).unwrap_or_default();
     // An assumed shift is confirmed if the acknowledgements end where the stream does.
@@ -251,7 +268,10 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let capture_loss = acks_seen
         .then(|| capture_loss(sender, peer))
         .filter(|capture_loss| capture_loss.count == 0 || !full.may_have_passed_uncaptured(side));
-    let between = vantages.and_then(|vantages| vantages.loss_between(sender, peer)).filter(|_| established);
+    let on_links = vantages.and_then(|vantages| vantages.loss_between(sender, peer));
+    let between = layered.map_or(on_links, |own| own.loss_between(on_links)).filter(|_| established);
+    // What follows mends the vantages' own counts.
+    let (all_vantages, vantages) = (vantages, vantages.filter(|_| layered.is_none()));
     if let (Some(vantages), Some(between)) = (vantages, between) {
         counters.unclassified -= vantages.classified_upstream(counters.unclassified, between.lost);
     }
@@ -268,7 +288,8 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let samples = vantages.map_or(0, |vantages| vantages.possible_samples(sender, peer.highest_ack()));
     let doubtful = counters.doubtful.saturating_add(samples).max(maybe_copies).min(counters.retransmissions);
     // Between parallel taps, reordering looks just like a longer route or a later clock.
-    let is_sprayed = sender.has(SeenFlags::SPRAYED) && !vantages.is_some_and(|vantages| vantages.in_series());
+    let is_sprayed =
+        sender.has(SeenFlags::SPRAYED) && !all_vantages.is_some_and(|vantages| vantages.in_series());
     let counted = || Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
@@ -295,13 +316,27 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     if !established && full.resumed.is_some() {
         return counted();
     }
+    if layered.is_some()
+        && !sender.has_merged_parts()
+        && all_vantages.is_some_and(|all| all.all_see_part_of(&sender.stream))
+    {
+        // Without SACK, only the order of segments and ACKs says which repeats were needed, and the branches change that.
+        let direction = Direction { reordered: None, ..counted() };
+        return match unexplained {
+            0 => direction,
+            _ => Direction {
+                spurious_retransmissions: None,
+                unclassified: None,
+                lost_after_tap: None,
+                ..direction
+            },
+        };
+    }
     if sender.has_merged_parts() || vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream))
     {
         return Direction { reordered: None, ..without_loss_counts(counted()) };
     }
-    if doubtful > counters.retransmissions / RETRANSMISSIONS_PER_DOUBT
-        || correction.is_some_and(|own| own.doubts_repeats)
-    {
+    if doubtful > counters.retransmissions / RETRANSMISSIONS_PER_DOUBT || doubts_repeats {
         // Whole taps count their own repeats, whatever the others' copies pass for.
         let between = between.filter(|between| between.is_of_whole_taps);
         let (lost_between_taps, lost_between) =

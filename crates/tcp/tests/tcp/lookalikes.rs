@@ -245,8 +245,7 @@ fn duplicate_acks_after_a_sprayed_syn_ack_show_no_mirror() {
     let acks = [60.0, 60.1, 60.2, 60.3].map(|ms| ack(ms, 0).at(D));
     let mut sent = after_handshake((1..5).map(|index| data(50.0, index)).chain(acks));
     sent.push(sent[1].routed(C, 1.5));
-    // Only the first is taken for the SYN-ACK's copy.
-    assert_eq!(record(&sent).s2c.packets, 4);
+    assert_eq!(record(&sent).s2c.packets, 5);
 }
 
 #[test]

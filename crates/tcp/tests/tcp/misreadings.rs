@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crosstap_packet::{Flags, TapId};
+use crosstap_packet::{Flags, Side, TapId};
 use crosstap_record::Direction;
 use rand::prelude::*;
 
@@ -298,4 +298,43 @@ fn segments_that_an_optimiser_holds_back_and_restamps_are_no_retransmissions() {
         let found = (c2s.bytes, c2s.retransmissions);
         assert_eq!(found, (bytes, retransmissions), "seed {seed}");
     }
+}
+
+/// Each tap shows its own segments in order, and the late one follows on from its tap's last.
+#[test]
+fn a_segment_that_is_held_up_between_sprayed_taps_that_keep_pace_is_not_taken_for_in_order() {
+    let reordered = |late_ms: f64| {
+        let sent = [A, C, A, C, C, A].into_iter().zip(0..).map(|(tap, index)| {
+            data(50.0 + 0.2 * f64::from(index) + if index == 4 { late_ms } else { 0.0 }, index).at(tap)
+        });
+        record(&after_handshake(sent.chain([ack(70.0, 6)]))).c2s.reordered
+    };
+    assert_eq!([reordered(0.0), reordered(2.0)], [Some(0), None]);
+}
+
+/// With bare headers, only the round trip of 40 ms tells a segment that is 25 ms late from a retransmission.
+#[test]
+fn a_late_copy_of_the_syn_does_not_shorten_the_round_trip_that_tells_reordering() {
+    let sent = after_handshake([data(41.0, 0), data(41.4, 2), data(66.0, 1), ack(76.0, 3)]);
+    let shown = Vec::from_iter(sent.iter().flat_map(|own| [*own, own.later(20.0)]));
+    let c2s = record(&shown).c2s;
+    assert_eq!((c2s.reordered, c2s.retransmissions), (Some(1), Some(0)));
+}
+
+/// The window has made the second segment short. A later tap merges two originals while it is resent.
+#[test]
+fn a_short_segment_that_is_resent_after_a_full_one_is_no_smaller_cut() {
+    let starts = [0, 1_400, 2_700, 4_100, 5_500, 6_900].map(|start| 1_000 + start);
+    let segment = |ms, at: usize| client(ms, "A", starts[at], 5_000, starts[at + 1] - starts[at]);
+    let opening = handshake()
+        .into_iter()
+        .flat_map(|own| [own, own.routed(C, 1.0)])
+        .filter(|own| own.tap != C || own.segment.sender == Side::Low);
+    let first = [(50.0, 0), (50.1, 1), (50.2, 2), (90.0, 3), (90.1, 4), (90.2, 0), (90.3, 1)]
+        .map(|(ms, at)| segment(ms, at));
+    let behind = [first[2], client(90.0, "A", starts[3], 5_000, 2_800), first[5], first[6]]
+        .map(|own| own.routed(C, 1.0));
+    let acks = [server(60.0, "A", 5_000, starts[0], 0), server(100.0, "A", 5_000, starts[5], 0)];
+    let c2s = record(&Vec::from_iter(opening.chain(first).chain(behind).chain(acks))).c2s;
+    assert_eq!((c2s.retransmissions, c2s.lost_between_taps), (Some(2), Some(2)));
 }

@@ -15,8 +15,9 @@ const UPLOADS: u64 = 300;
 enum Scene {
     SampledMirror,
     TtlChangeByOne,
-    Move,
-    MoveToOneTap,
+    /// To taps that are so many more hops from the senders.
+    Move(i8),
+    MoveToOneTap(i8),
     Handover,
     Layers,
     ShortLayers,
@@ -39,18 +40,16 @@ fn is_wrong(scene: Scene, seed: u64, stack: Stack, has_far_clock: bool) -> Optio
     for packet in upload.packets() {
         let is_changed = packet.sighting.ms() > upload.sent_ms(first);
         let past = |layout| packet.along(route(layout, &packet), 2);
+        let further = |layout, more| past(layout).into_iter().map(|own| with_hops(own, more)).collect();
         all.extend(match scene {
             Scene::SampledMirror => {
                 let is_sample = rng.random_ratio(1, one_in);
                 past(LAYOUTS[2]).into_iter().filter(|own| own.tap != sampled || is_sample).collect()
             }
-            Scene::TtlChangeByOne => {
-                let more = if is_changed { more_hops } else { 0 };
-                past([&[A, A], &[A, A]]).into_iter().map(|own| with_hops(own, more)).collect()
-            }
-            Scene::Move if is_changed => past([&[C, D], &[D, C]]),
-            Scene::MoveToOneTap if is_changed => past([&[C], &[C]]),
-            Scene::Move | Scene::MoveToOneTap => past([&[A, B], &[B, A]]),
+            Scene::TtlChangeByOne => further([&[A, A], &[A, A]], if is_changed { more_hops } else { 0 }),
+            Scene::Move(more) if is_changed => further([&[C, D], &[D, C]], more),
+            Scene::MoveToOneTap(more) if is_changed => further([&[C], &[C]], more),
+            Scene::Move(_) | Scene::MoveToOneTap(_) => past([&[A, B], &[B, A]]),
             Scene::Handover => {
                 let is_held =
                     index_of(&packet).is_some_and(|index| held.contains(&index)) && !packet.is_retry(&upload);
@@ -144,32 +143,34 @@ fn a_ttl_that_changes_by_one_changes_no_count() {
     assert_bounds(Scene::TtlChangeByOne, [[0, 0]; 3]);
 }
 
-#[test]
-fn a_move_to_other_taps_seldom_changes_a_count() {
-    assert_bounds(Scene::Move, [[0, 2], [2, 3], [0, 3]]);
-    assert_bounds(Scene::MoveToOneTap, [[0, 2], [2, 3], [0, 3]]);
+/// With clocks within 3 ms no record may be wrong or marked. With far ones, one in a hundred may be wrong.
+#[track_caller]
+fn assert_right(scene: Scene) {
+    assert_bounds(scene, [[0, 1]; 3]);
+    let bare = Stack { has_ids: false, has_timestamps: false };
+    assert!((0..UPLOADS).all(|seed| is_wrong(scene, seed, bare, false).is_some()), "a record is marked");
 }
 
 #[test]
-#[should_panic(expected = "are wrong")]
 fn a_move_to_other_taps_changes_no_count() {
-    assert_bounds(Scene::MoveToOneTap, [[0, 0]; 3]);
+    assert_right(Scene::Move(0));
+    assert_right(Scene::MoveToOneTap(0));
 }
 
 #[test]
-#[should_panic(expected = "are wrong")]
+fn a_move_to_a_longer_or_shorter_route_changes_no_count() {
+    assert_right(Scene::Move(3));
+    assert_right(Scene::MoveToOneTap(-1));
+}
+
+#[test]
 fn sprayed_layers_change_no_count() {
-    assert_bounds(Scene::Layers, [[0, 0]; 3]);
+    assert_right(Scene::Layers);
+    assert_right(Scene::ShortLayers);
 }
 
 /// With bare headers a forwarded segment looks just like a retransmission.
 #[test]
 fn a_handover_seldom_changes_a_count() {
     assert_bounds(Scene::Handover, [[0, 0], [0, 1], [100, 100]]);
-}
-
-#[test]
-fn sprayed_layers_seldom_change_a_count() {
-    assert_bounds(Scene::Layers, [[0, 2], [1, 2], [2, 4]]);
-    assert_bounds(Scene::ShortLayers, [[0, 2], [1, 2], [2, 4]]);
 }

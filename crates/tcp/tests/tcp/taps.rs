@@ -246,7 +246,7 @@ fn a_syn_ack_that_is_retransmitted_over_another_route_is_no_copy() {
 }
 
 #[test]
-fn sprayed_taps_behind_sprayed_taps_count_no_retransmissions() {
+fn sprayed_taps_behind_sprayed_taps_count_a_retransmission_once() {
     let segments = (0..400).map(|index| data(50.0 + f64::from(index), index)).chain([data(700.0, 7)]);
     let sent = after_handshake(segments);
     let shown = sent.iter().filter(from_client).zip(0u32..).flat_map(|(sighting, at)| {
@@ -254,7 +254,10 @@ fn sprayed_taps_behind_sprayed_taps_count_no_retransmissions() {
         [sighting.at(10 + first), sighting.routed(20 + second, 0.3)]
     });
     let direction = record(&shown.chain([sent[1], ack(710.0, 400)]).collect::<Vec<_>>()).c2s;
-    assert_eq!((direction.retransmissions, direction.lost_after_tap, direction.gaps), (None, None, Some(0)));
+    assert_eq!(
+        (direction.retransmissions, direction.lost_after_tap, direction.gaps),
+        (Some(1), Some(1), Some(0))
+    );
 }
 
 #[test]

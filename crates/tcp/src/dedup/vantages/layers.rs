@@ -42,7 +42,8 @@ impl Vantages {
     /// Whether the vantages with this TTL may be a layer.
     #[inline]
     pub fn has_layer(&self, ttl: u8) -> bool {
-        self.may_be_layers() && self.timed(false).next().is_some() && self.layer(ttl).count() > 1
+        (self.may_be_layers() && self.timed(false).next().is_some() && self.layer(ttl).count() > 1)
+            || (self.list.len() > 2 && self.counts_layer(ttl))
     }
 
     /// Whether there are enough vantages for layers, and several have this TTL.
@@ -125,7 +126,8 @@ impl FullState {
     pub fn has_uncounted_layers(&self) -> bool {
         let [low, high] = &self.halves;
         let is_uncounted = |side: &HalfConnection, peer| {
-            side.vantages.as_ref().is_some_and(|own| own.list.len() > 2) && side.layers(peer).is_none()
+            side.vantages.as_ref().is_some_and(|own| own.list.len() > 2 && own.layered_count(side).is_none())
+                && side.layers(peer).is_none()
         };
         let is_layered = |side: &HalfConnection| {
             side.is_layered()
@@ -143,6 +145,8 @@ impl FullState {
                 (self.pair(side), self.payloads[side as usize].has_longer_frames());
             sender.vantages.as_ref().is_some_and(|own| {
                 (own.doubts_packets(peer)
+                    && own.layered_count(sender).is_none()
+                    && own.volume_of_two_routes(sender, peer).is_none()
                     && !own.is_one_layer(is_sprayed)
                     && !own.all_show_each(sender)
                     && !own.has_whole_vantage(sender))

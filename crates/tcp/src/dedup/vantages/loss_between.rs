@@ -492,11 +492,7 @@ impl Vantage {
 
     /// The bytes that it has skipped and other vantages have shown.
     pub(super) fn lacks(&self, union: &Stream) -> u64 {
-        let missing = |stream: &Stream| {
-            let open: u64 = stream.holes().map(|hole| u64::from(hole.end - hole.start)).sum();
-            stream.capture_loss().bytes.saturating_add(open)
-        };
-        missing(&self.stream).saturating_sub(missing(union))
+        self.stream.missing_bytes().saturating_sub(union.missing_bytes())
     }
 }
 

@@ -15,12 +15,9 @@ use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{
-    AckEffect, DataOrder, MAX_UNMERGED_BYTES, Observation, SegmentContext, SequenceCounters, Stream,
-    StreamFront, TICK, fits_timer,
+    AckEffect, DataOrder, HoleOpener, MAX_UNMERGED_BYTES, Observation, SegmentContext, SequenceCounters,
+    Stream, StreamFront, TICK, fits_timer,
 };
-
-/// The unit of a vantage's `lag`.
-const LAG_UNIT: ShortMicros = ShortMicros::from_millis(4);
 
 /// A tap that trails by more IP IDs than this may as well show random ones.
 const MOST_IDS_IN_FLIGHT: u16 = 255;
@@ -142,6 +139,7 @@ impl HalfConnection {
             }
             vantages.join_layers(at);
         }
+        let has_skipped = vantages.skippers.contains(at);
         if !vantages.in_series() {
             vantages.note_order(&sighting, &self.stream);
         }
@@ -156,7 +154,7 @@ impl HalfConnection {
             self.observe_in_series(vantages, &sighting, predecessor, context)
         } else {
             let own_before = vantages.list[at].stream.counters();
-            let observed = self.observe_in_parallel(&mut vantages.list[at], &sighting, context);
+            let observed = self.observe_in_parallel(&mut vantages.list[at], has_skipped, &sighting, context);
             Verdict { observed, counted: true, is_first: true, own_before, credited: VantageSet::default() }
         };
         if let Some(overlap) =
@@ -337,42 +335,24 @@ impl HalfConnection {
     fn observe_in_parallel(
         &mut self,
         vantage: &mut Vantage,
+        has_skipped: bool,
         sighting: &PlacedSighting,
         context: &SegmentContext,
     ) -> Observation {
-        let PlacedSighting { segment, mut coverage, in_order_here, joins, .. } = *sighting;
-        // A hole's age is measured between two vantages' clocks. Learn how far this one trails from the holes
-        // that it fills in order, and take that off the age of the others.
-        match &mut coverage.opener {
-            Some(opener) if in_order_here => {
-                let lag = (segment.short_time() - opener.time).min(context.lag);
-                vantage.lag = u8::try_from(lag / LAG_UNIT).unwrap_or(u8::MAX);
-            }
-            Some(opener) => {
-                self.seen |= SeenFlags::OVERFLOW.only_if(vantage.lag == u8::MAX);
-                let without_lag = opener.time + LAG_UNIT * u32::from(vantage.lag);
-                opener.time = without_lag.earlier(segment.short_time());
-            }
-            None if sighting.is_newest() => vantage.lag = 0,
-            None => {}
-        }
-        if sighting.may_be_late_original(&self.stream) {
-            self.stream.edit_counters(|counters| counters.repeats = counters.repeats.saturating_add(1));
-        } else {
-            let ack_is_timely = context.ack_is_timely && vantage.tap == self.tap;
-            self.stream.count(
-                segment,
-                &coverage,
-                in_order_here,
-                &SegmentContext { ack_is_timely, newest: None, ..*context },
-            );
-        }
-        let fills_in_order = in_order_here && coverage.has_new_bytes() && coverage.repeated == 0;
-        // After a route change, the old tap only carries on where it stood.
+        let (PlacedSighting { segment, coverage, joins, .. }, shared) = (*sighting, sighting.in_parallel());
+        let ack_is_timely = context.ack_is_timely && vantage.tap == self.tap;
+        let is_too_far =
+            shared.count(&mut self.stream, &mut vantage.lag, &SegmentContext { ack_is_timely, ..*context });
+        self.seen |= SeenFlags::OVERFLOW.only_if(is_too_far);
+        let fills_in_order = shared.fills_in_order();
+        // After a route change, the old tap only carries on where it stood. So can a sprayed one that trails, but it has not
+        // just kept pace with the others.
+        let has_kept_pace = |opener: HoleOpener| has_skipped && opener.time - vantage.latest <= TICK;
         if fills_in_order
-            && coverage.opener.is_some()
             && segment.len > 0
-            && vantage.stream.next != segment.seq()
+            && coverage
+                .opener
+                .is_some_and(|opener| vantage.stream.next != segment.seq() || has_kept_pace(opener))
         {
             self.seen.insert(SeenFlags::SPRAYED);
         }

@@ -52,7 +52,7 @@ impl Connection {
     /// What has happened on a direction's links since they were last booked, in the order that it crosses them.
     /// Over all bookings, the losses add up to the record's `lost_between_taps`, less what is on no known link.
     #[inline]
-    pub fn passages(&self, direction: BookedDirection, rules: &Rules) -> Passages {
+    pub fn passages(&self, mut direction: BookedDirection, rules: &Rules) -> Passages {
         let Ok(full) = self.full() else { return Passages::new() };
         let (sender, peer) = full.pair(direction.sender);
         sender.vantages.as_deref().map_or_else(Passages::new, |vantages| {
@@ -64,6 +64,9 @@ impl Connection {
                 last: full.last,
                 lag: rules.short_lag(),
             };
+            let layered = vantages.layered_count(sender);
+            direction.counts_loss &=
+                layered.is_none_or(|own| own.agrees_with(vantages.loss_between(sender, peer)));
             let mut passages =
                 vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction);
             let timestamp = peer.has(SeenFlags::TIMESTAMPS).then_some(peer.ts_val.0);

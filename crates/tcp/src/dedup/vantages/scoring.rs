@@ -190,8 +190,8 @@ impl Vantages {
                 && others().all(|(_, vantage)| {
                     vantage.stream.next == segment.end() && fingerprint.counts_up_from(vantage.fingerprint)
                 });
-            let maybe_original =
-                self.series_score.0 < -MISSED_SYN && sighting.may_be_late_original(&sender.stream);
+            let maybe_original = self.series_score.0 < -MISSED_SYN
+                && sighting.in_parallel().may_be_late_original(&sender.stream);
             // In a split handshake, a vantage shows an ACK before the SYN.
             let lacks_syn = own.missed > 0 || own.stream.start == segment.end();
             let follows =

@@ -2,9 +2,10 @@
 
 use crosstap_packet::Segment;
 
+use super::parallel::ParallelSighting;
 use crate::dedup::same_tap::Fingerprint;
-use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::{SeqCoverage, Stream};
+use crate::seq::SeqNumber;
+use crate::sequence::SeqCoverage;
 
 /// A segment, and its place among all that the direction's vantages have shown.
 #[derive(Clone, Copy)]
@@ -47,13 +48,8 @@ impl PlacedSighting<'_> {
         self.is_newest() || self.coverage.has_new_bytes()
     }
 
-    /// Whether the packet may be the first transmission of bytes whose retransmission a faster clock showed first.
-    pub(super) fn may_be_late_original(&self, union: &Stream) -> bool {
-        self.coverage.repeated > 0
-            && self.in_order_here
-            && self.timely
-            && !self.is_newest()
-            && union.counters().retransmissions_into_holes() > 0
-            && self.segment.end() != union.next
+    pub(super) fn in_parallel(&self) -> ParallelSighting<'_> {
+        let PlacedSighting { segment, coverage, in_order_here, timely, .. } = *self;
+        ParallelSighting { segment, coverage, in_order_here, timely, is_newest: self.is_newest() }
     }
 }

@@ -117,6 +117,12 @@ impl HalfConnection {
         if !is_full || !self.stream.next.is_after(segment.end()) || timed_end == Some(segment.end()) {
             return None;
         }
+        // Had the MTU fallen, the full segment before it would have been cut first. It has just been resent whole.
+        let follows_whole =
+            usual > len && self.stream.loss.runs().any(|run| run.leads_to(seq, usual).is_some());
+        if follows_whole && peer.highest_ack().is_some_and(|ack| seq.is_after(ack)) {
+            return None;
+        }
         let hole = self.stream.hole_from(seq);
         if hole.is_none() && self.stream.first_hole_in(seq, segment.end()).is_some() {
             return None;

@@ -134,7 +134,11 @@ impl Vantages {
 
     /// `None` in a plain series, and if it does not add up. It does not if a vantage has shown a packet twice.
     pub(super) fn read_census(&self, sender: &HalfConnection) -> Option<Census> {
-        let mut census = self.recount.as_ref().map(|_| self.census(sender))?;
+        self.recount.as_ref().and_then(|_| self.census_of_payload(sender))
+    }
+
+    pub(super) fn census_of_payload(&self, sender: &HalfConnection) -> Option<Census> {
+        let mut census = self.census(sender);
         for (shown, own) in census.iter_mut().zip(&self.list) {
             shown.bytes = shown.bytes.wrapping_sub(self.has_shown_fin(own, sender).into());
         }

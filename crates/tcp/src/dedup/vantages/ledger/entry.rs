@@ -48,6 +48,11 @@ impl Headers {
         self.ip_id == 0 && self.ts_val.0 == 0
     }
 
+    /// Whether no other packet can have them. Duplicate ACKs can share a timestamp.
+    pub(super) fn is_unique(&self) -> bool {
+        self.ip_id != 0 || (self.len > 0 && !self.is_bare())
+    }
+
     /// Whether both are one packet's. An IP ID says so even if a device has changed the options.
     pub(super) fn is_same_packet(&self, other: &Headers) -> bool {
         self == other || (self.ip_id != 0 && self.ip_id == other.ip_id && self.has_numbers_of(other))

@@ -11,9 +11,11 @@
 //! A ledger corrects the record, and no other rule reads it. It gives up where a device between the taps merges packets or
 //! rewrites their headers.
 
+mod by_ttl;
 mod census;
 mod entry;
 mod lane;
+mod moved;
 mod observe;
 mod recount;
 mod sampled;
@@ -24,6 +26,8 @@ use bitflags::bitflags;
 use crosstap_packet::TapId;
 use crosstap_timing::ShortMicros;
 
+use self::by_ttl::Layer;
+pub use self::by_ttl::LayeredCount;
 pub(super) use self::census::CensusEntry;
 use self::entry::{Entries, Entry, Headers};
 use self::lane::{Debt, Lane};
@@ -62,6 +66,8 @@ struct Ledger {
     recalls: u8,
     findings: Findings,
     entries: Entries,
+    /// Empty unless taps share a TTL, and no packet is known to have passed two of those.
+    layers: Vec<Layer>,
 }
 
 stored_struct!(Ledger {
@@ -79,7 +85,8 @@ stored_struct!(Ledger {
     sightings,
     recalls,
     findings,
-    entries
+    entries,
+    layers
 });
 
 bitflags! {
@@ -228,6 +235,12 @@ impl Ledger {
             likeness == Likeness::Recut || self.front.end.distance_to(headers.end) > MAX_WINDOW,
         );
         if let Likeness::Same(index) = likeness {
+            if advances
+                && !self.layers.is_empty()
+                && self.layers_of(1 << at) & self.entries.0[index].shown_by != 0
+            {
+                self.note_twin(self.lanes[at].ttl, headers.ip_id != 0);
+            }
             return self.take_match(at, index, volume, is_telling);
         }
         if likeness == Likeness::ShownHere && headers.ip_id != 0 {
@@ -302,7 +315,7 @@ impl Ledger {
             let unmatched = if shown_by.is_power_of_two() { lanes } else { 1 << at };
             self.edit_lanes(unmatched, |lane| lane.matched = lane.matched.saturating_add(1));
         }
-        let is_sure = !is_new && (headers.ip_id != 0 || (headers.len > 0 && !headers.is_bare()));
+        let is_sure = !is_new && headers.is_unique();
         self.note(Findings::SURE_MATCH, is_sure);
         self.alike = self.alike + if is_sure || is_new { Volume::NONE } else { volume };
         if is_sure { Volume::NONE } else { volume }

@@ -5,13 +5,13 @@ use crosstap_timing::ShortMicros;
 
 use super::entry::Headers;
 use super::verdict::{Correction, SeriesEvidence};
-use super::{Debt, Findings, Lane, Ledger, MAX_LANES, Showing, Volume};
+use super::{Debt, Findings, Lane, Ledger, MAX_LANES, Recount, Showing, Volume};
 use crate::Sighting;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::Fingerprint;
 use crate::dedup::vantages::Vantages;
 use crate::dedup::vantages::vantage::Vantage;
-use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
+use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, Timestamp};
 use crate::sequence::{MAX_UNMERGED_BYTES, SegmentContext};
 
 /// What a ledger must know of a direction from before a sighting.
@@ -34,7 +34,7 @@ impl Vantages {
         self.recount.as_ref()?.open.as_deref()
     }
 
-    fn ledger_mut(&mut self) -> Option<&mut Ledger> {
+    pub(super) fn ledger_mut(&mut self) -> Option<&mut Ledger> {
         self.recount.as_mut()?.open.as_deref_mut()
     }
 
@@ -117,8 +117,14 @@ impl Vantages {
             ledger.note(Findings::FILLS, may_lack_lane && stream.counters().retransmissions_into_holes() > 0);
             self.recount.get_or_insert_default().open = Some(ledger);
         }
-        let is_late = !is_active && self.is_late(sender, segment, context);
-        self.recount.iter_mut().filter(|_| is_late).for_each(|recount| recount.latecomers.insert(at));
+        if has_other_ttl {
+            self.ledger_mut()?.layers = Vec::new();
+        } else if !is_active && self.ledger()?.layers.is_empty() {
+            self.ledger_mut()?.layers = self.first_layers(segment, sender, context).unwrap_or_default();
+        }
+        if !is_active {
+            self.note_latecomers(at, self.is_late(sender, segment, context), segment, sender);
+        }
         // A route that has become longer or shorter is still one lane.
         let is_rerouted = has_other_ttl && is_active && !is_alone && !is_two_sided;
         if let Some(ledger) = self.ledger_mut().filter(|_| is_rerouted) {
@@ -216,8 +222,12 @@ impl Vantages {
         let BeforeSighting { counted, shown: [is_resent, is_repeat], fills_own_hole } = *before;
         let (added, time) = (self.counted(sender, Some(segment)) - counted, segment.short_time());
         let (is_proven, is_unmatchable) = (self.series_score.is_proof(), self.is_unmatchable(segment));
-        let Some(ledger) = self.ledger_mut() else { return };
-        ledger.forget(time, context.lag);
+        let lane = self.ledger_mut().and_then(|ledger| {
+            ledger.forget(time, context.lag);
+            ledger.lane(tap, segment.ttl)
+        });
+        let late = if self.has_latecomers() { self.late_lanes() } else { 0 };
+        let Some(Recount { open: Some(ledger), crossings, .. }) = self.recount.as_deref_mut() else { return };
         // What the vantages take back of earlier sightings is not this one's.
         let guess = added.at_least(Volume::NONE);
         let repeats = if is_resent { context.mss.segments_in(segment.len).into() } else { guess.repeats };
@@ -236,21 +246,29 @@ impl Vantages {
             may_be_part: context.has_long_frames,
             ids_count: !sender.traits.ids_may_be_random(),
         };
-        let lane = ledger.lane(tap, segment.ttl);
         ledger.findings.set(Findings::PLAIN, ledger.has(Findings::PLAIN) && is_proven);
         ledger.note(Findings::VOID, lane.is_none() || is_unmatchable);
         ledger.note(Findings::ODD_REPEATS, is_resent && (!is_repeat || segment.len == 1 || context.is_rest));
         ledger.note(Findings::FILLS, !is_resent && repeats > 0 && is_listed(segment));
         let lane = lane.filter(|_| is_listed(segment) && !is_duplicate);
+        let crossing = lane.filter(|_| late != 0).map_or(0, |at| ledger.crossing(at, &showing, late));
+        *crossings = crossings.saturating_add(if is_unmatchable && late != 0 { u8::MAX } else { crossing });
         let own = lane.map_or(guess, |at| ledger.take(at, &showing, context.lag));
         ledger.surplus = ledger.surplus + added - own;
-        self.review_ledger(time, context.lag);
+        if is_unmatchable {
+            ledger.layers = Vec::new();
+        } else if !is_duplicate {
+            self.observe_in_layer(tap, segment, sender, context);
+        }
+        self.review_ledger(sender, segment, context.lag);
     }
 
     /// Closes the ledger once one lane is left, or the vantages are a plain series.
-    fn review_ledger(&mut self, now: ShortTime, lag: ShortMicros) {
+    fn review_ledger(&mut self, sender: &HalfConnection, segment: &Segment, lag: ShortMicros) {
+        let now = segment.short_time();
         let (is_alone, evidence) = (self.active().count() == 1, self.series_evidence(None));
-        let may_close = is_alone || (self.series_score.is_proof() && self.join().is_none());
+        let may_close =
+            is_alone || (self.series_score.is_proof() && self.join().is_none() && !self.needs_layers());
         let Some(recount) = self.recount.as_mut().filter(|_| may_close) else { return };
         let Some(ledger) = &mut recount.open else { return };
         let lane_of = |ledger: &Ledger, own: &Vantage| {
@@ -279,6 +297,12 @@ impl Vantages {
         recount.surplus_in_series = recount.surplus_in_series + ledger.surplus_in_series();
         recount.is_in_doubt |= difference.is_some() && ledger.doubts_packets(evidence);
         recount.was_in_series |= is_alone && ledger.shows_series();
+        let layered = self.layered_count(sender).map(|own| self.counted(sender, Some(segment)) - own.volume);
+        let Some(recount) = &mut self.recount else { return };
+        if let Some(surplus) = layered {
+            recount.correction = Correction { surplus, doubts_repeats: false };
+            (recount.surplus_in_series, recount.is_in_doubt) = (surplus, false);
+        }
         recount.open = None;
         self.recount.take_if(|recount| recount.is_empty());
     }

@@ -1,6 +1,7 @@
 //! A direction's open ledger, and what its closed ones have found.
 
 use super::Ledger;
+use super::by_ttl::Layer;
 use super::entry::Entry;
 use super::lane::Lane;
 use super::verdict::Correction;
@@ -21,6 +22,8 @@ pub struct Recount {
     pub(super) surplus_in_series: Volume,
     /// The vantages that have missed the direction's start.
     pub(super) latecomers: VantageSet,
+    /// How many packets seem to have passed both one of those and another. One that surely has is the most.
+    pub(super) crossings: u8,
     /// How far each vantage's [census](super::census) is from that of a plain series. Empty if none is.
     pub(super) census: Vec<Volume>,
     pub(super) open: Option<Box<Ledger>>,
@@ -32,6 +35,7 @@ stored_struct!(Recount {
     is_in_doubt,
     surplus_in_series,
     latecomers,
+    crossings,
     census,
     open
 });
@@ -46,6 +50,7 @@ impl Recount {
             size_of::<Ledger>()
                 + own.entries.0.capacity() * size_of::<Entry>()
                 + own.lanes.capacity() * size_of::<Lane>()
+                + own.layers.iter().map(Layer::heap_bytes).sum::<usize>()
         };
         size_of::<Recount>()
             + self.census.capacity() * size_of::<Volume>()
@@ -56,6 +61,7 @@ impl Recount {
         if let Some(ledger) = &mut self.open {
             let times = ledger.entries.0.iter_mut().map(|entry| &mut entry.time);
             times.chain([&mut ledger.front_time, &mut ledger.since]).for_each(|time| ageing.limit(time));
+            ledger.layers.iter_mut().for_each(|layer| layer.stream.age(ageing));
         }
     }
 }

@@ -14,7 +14,7 @@ const LEAST_RUN: u8 = 6;
 /// ...or under one packet in this many.
 pub(super) const PACKETS_PER_SAMPLE: i64 = 5;
 /// Bare packets in parallel lanes may match a few times.
-const LEAST_BARE_MATCHES: u32 = 4;
+pub(super) const LEAST_BARE_MATCHES: u32 = 4;
 /// A series has shown by so many sightings whether it is sprayed or sampled.
 const PLAIN_SIGHTINGS: u8 = 16;
 /// Or by so many packets that each lane has shown, without one that a lane has missed.
