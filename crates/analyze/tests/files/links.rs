@@ -188,10 +188,11 @@ fn a_mirror_that_drops_a_hundredth_leaves_the_next_link_its_loss() {
     assert_eq!([listed["ab"], listed["bc"]], [Some(0); 2]);
 }
 
+/// The taps show just what they would if the middle mirror paused, so nothing proves a bypass.
 #[test]
-#[should_panic(expected = "a link is not listed")]
-fn a_route_that_flaps_round_the_middle_tap_is_a_link() {
+fn a_route_that_flaps_round_the_middle_tap_gives_no_link_a_wrong_loss() {
     let middle_misses = |frame: &Frame, _| frame.time_us / 400_000 % 2 == 0;
     let (listed, _) = Series { segments: 10, middle_misses, ..Series::new(true) }.losses();
-    assert!(listed.contains_key("ca"), "a link is not listed: {listed:?}");
+    let is_right = |(link, lost): (&String, &Option<i64>)| lost.is_none_or(|lost| lost == 0 && link != "ba");
+    assert!(listed.contains_key("ba") && listed.iter().all(is_right), "{listed:?}");
 }

@@ -268,7 +268,8 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let capture_loss = acks_seen
         .then(|| capture_loss(sender, peer))
         .filter(|capture_loss| capture_loss.count == 0 || !full.may_have_passed_uncaptured(side));
-    let on_links = vantages.and_then(|vantages| vantages.loss_between(sender, peer));
+    let may_merge = full.payloads.iter().any(|own| own.has_longer_frames());
+    let on_links = vantages.and_then(|vantages| vantages.loss_between(sender, peer, may_merge));
     let between = layered.map_or(on_links, |own| own.loss_between(on_links)).filter(|_| established);
     // What follows mends the vantages' own counts.
     let (all_vantages, vantages) = (vantages, vantages.filter(|_| layered.is_none()));

@@ -1,8 +1,6 @@
 //! A connection's state as a list of numbers. `change` writes the difference between two such lists.
 
 use super::{StateReader, Stored};
-use crate::seq::SeqNumber;
-use crate::sequence::{LossLanes, Stream};
 
 /// Numbers that tend to change together. The first two *lanes* are for those that rise, and the next two for those that drift.
 pub type LaneGroup = [u32; LANES];
@@ -42,7 +40,11 @@ pub struct FlatReader<'a> {
     pub rare: StateReader<'a>,
 }
 
-impl FlatReader<'_> {
+impl<'a> FlatReader<'a> {
+    pub fn without_groups(rare: StateReader<'a>) -> FlatReader<'a> {
+        FlatReader { groups: [].iter(), rare }
+    }
+
     pub fn group(&mut self) -> LaneGroup {
         self.groups.next().copied().unwrap_or_default()
     }
@@ -50,25 +52,6 @@ impl FlatReader<'_> {
     /// Reads a rare part if a flag has announced it.
     pub fn rare_if<T: Stored>(&mut self, is_present: bool) -> Option<Option<T>> {
         if is_present { T::get(&mut self.rare).map(Some) } else { Some(None) }
-    }
-}
-
-/// For the few streams among the rare parts.
-impl Stored for Stream {
-    fn put(&self, out: &mut Vec<u8>) {
-        let mut rare = Vec::new();
-        (self.start, self.next.offset_from(self.start)).put(out);
-        self.loss_lanes(&mut rare).0.iter().for_each(|lane| lane.put(out));
-        out.append(&mut rare);
-    }
-
-    fn get(input: &mut StateReader) -> Option<Stream> {
-        let (start, length): (SeqNumber, _) = Stored::get(input)?;
-        let lanes = LossLanes([u32::get(input)?, u32::get(input)?, u32::get(input)?, u32::get(input)?]);
-        let mut flat = FlatReader { groups: [].iter(), rare: StateReader { ..*input } };
-        let stream = Stream::from_lanes(start, start.offset_by(length), lanes, &mut flat);
-        input.bytes = flat.rare.bytes;
-        stream
     }
 }
 

@@ -218,20 +218,34 @@ fn nor_do_the_rarest_that_the_first_mirror_drops() {
     assert_eq!(wrong, [0; 0], "a loss is hidden");
 }
 
-/// The optimiser stands behind tap A, acknowledges at once, paces the segments out with timestamps and IP IDs of its own, and resends those that
-/// are lost behind tap C.
-/// The middle mirror drops one packet in twenty. Only the link behind it loses any.
+/// The middle mirror drops one packet in twenty. Only the link behind it loses any. If it drops nothing but lost originals, the
+/// taps show just what they would if those had been lost before it.
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn a_middle_mirror_that_drops_a_few_packets_puts_no_loss_on_the_link_before_it() {
+    let mut undecidable = 0;
     for seed in 0..UPLOADS {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (upload, _) = upload(rng, 0.03);
+        let ((upload, _), mut has_shown_a_miss) = (upload(rng, 0.03), false);
         let record = seen(&upload, 0.0, |packet| {
-            let shown = packet.along(route([&[A, B, C], &[C, B, A]], packet), 2);
-            shown.into_iter().filter(|own| own.tap != B || rng.random_ratio(19, 20)).collect()
+            let (shown, is_missed) =
+                (packet.along(route([&[A, B, C], &[C, B, A]], packet), 2), rng.random_ratio(1, 20));
+            has_shown_a_miss |= is_missed && !packet.is_lost;
+            shown.into_iter().filter(|own| own.tap != B || !is_missed).collect()
         });
-        assert_ne!(record.c2s.lost_between, Some((A, B)), "a sound link is blamed with seed {seed}");
+        let is_blamed = record.c2s.lost_between == Some((A, B));
+        assert!(!(is_blamed && has_shown_a_miss), "a sound link is blamed with seed {seed}");
+        undecidable += u64::from(is_blamed);
+    }
+    assert!(1_000 * undecidable <= 2 * UPLOADS, "{undecidable}");
+}
+
+#[test]
+fn a_middle_mirror_that_drops_nothing_leaves_each_link_its_name() {
+    for (seed, (reach, link)) in (0..200).flat_map(|seed| [(1, (A, B)), (2, (B, C))].map(|own| (seed, own))) {
+        let (upload, _) = upload(&mut StdRng::seed_from_u64(seed), 0.03);
+        let record =
+            seen(&upload, 0.0, |packet| packet.along(route([&[A, B, C], &[C, B, A]], packet), reach));
+        assert_eq!(record.c2s.lost_between, (!upload.lost.is_empty()).then_some(link), "seed {seed}");
     }
 }
 
@@ -267,6 +281,8 @@ fn stamps_that_swap_neighbours_add_no_packet_and_blame_no_sound_link() {
     assert!(1_000 * miscounted.len() as u64 <= UPLOADS, "{miscounted:?}");
 }
 
+/// The optimiser stands behind tap A, acknowledges at once, paces the segments out with timestamps and IP IDs of its own, and resends those that
+/// are lost behind tap C.
 #[test]
 fn segments_that_an_optimiser_holds_back_and_restamps_are_no_retransmissions() {
     for seed in 0..UPLOADS {

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_timing::ShortMicros;
 use smallvec::SmallVec;
 
@@ -64,8 +64,13 @@ impl Vantages {
     }
 
     /// `None` unless the direction has crossed two taps in series. A quick retry can make sprayed taps seem so, but
-    /// they then lack each other's bytes.
-    pub fn loss_between(&self, sender: &HalfConnection, peer: &HalfConnection) -> Option<LossBetweenTaps> {
+    /// they then lack each other's bytes. A tap that `may_merge` frames shows fewer packets without missing any.
+    pub fn loss_between(
+        &self,
+        sender: &HalfConnection,
+        peer: &HalfConnection,
+        may_merge: bool,
+    ) -> Option<LossBetweenTaps> {
         let union = &sender.stream;
         let hops = self.hops(peer.vantages.as_deref());
         if !hops.is_empty() && self.all_lack_much_of(union) {
@@ -89,8 +94,16 @@ impl Vantages {
         let is_doubtful = |hop: &Hop| {
             hop.link() == worst && self.adjacency(hop, peer.vantages.as_deref()) == Certainty::Doubtful
         };
+        let missed = |before: TapId, hop @ &Hop { up, down, .. }: &Hop| {
+            let fewer = sender
+                .fewer_packets_at(up.tap, down.tap)
+                .saturating_add(peer.fewer_packets_at(up.tap, before));
+            // The retransmission that has filled a hole behind the tap must have passed it.
+            let unshown = filled_behind(up, down).saturating_sub(self.unrepeated(hop));
+            unshown.max(if may_merge { 0 } else { fewer })
+        };
         let worst = (most > 0 && !hops.iter().any(is_doubtful))
-            .then(|| past_leaky_mirrors(worst, most, &hops, union, peer.highest_ack()));
+            .then(|| past_leaky_mirrors(worst, most, &hops, union, peer.highest_ack(), missed));
         Some(LossBetweenTaps { lost, worst, is_of_whole_taps })
     }
 

@@ -8,6 +8,7 @@ use super::extras::{Link, LinkLoss};
 use super::loss_between::skipped;
 use super::route::Hop;
 use super::vantage::Vantage;
+use crate::connection::HalfConnection;
 use crate::seq::SeqNumber;
 use crate::sequence::Stream;
 
@@ -51,19 +52,36 @@ impl Vantages {
     }
 }
 
+impl HalfConnection {
+    /// How many of the packets that tap `behind` has shown did not show at `tap`.
+    pub(super) fn fewer_packets_at(&self, tap: TapId, behind: TapId) -> u32 {
+        let Some(all) = self.vantages.as_deref().filter(|all| !all.has_latecomers()) else { return 0 };
+        let Some(census) = all.census_of_payload(self) else { return 0 };
+        let at = |tap| {
+            all.list.iter().zip(&census).filter(|(own, _)| own.tap == tap).map(|(_, own)| own.packets).max()
+        };
+        at(behind)
+            .zip(at(tap))
+            .map_or(0, |(more, own)| more.saturating_sub(own).clamp(0, u32::MAX.into()) as u32)
+    }
+}
+
 /// The taps between which a link's `lost` segments were lost. A mirror that misses either transmission of a segment that is
 /// lost behind it makes that seem lost before it. So a mirror that has skipped enough to explain the loss is no end.
+/// `missed` gives the packets that a hop's first tap has missed in either direction, given the tap before it.
 pub(super) fn past_leaky_mirrors(
     link: Link,
     lost: u32,
     hops: &[Hop],
     union: &Stream,
     ack: Option<SeqNumber>,
+    missed: impl Fn(TapId, &Hop) -> u32,
 ) -> Link {
-    let is_leaky = |own: &Vantage| {
-        let skips = skipped(&own.stream, ack);
-        skips.bytes > skipped(union, ack).bytes && lost <= skips.count.saturating_mul(2) && !own.is_cut_off()
+    let is_leaky = |hop: &&Hop| {
+        let skips = skipped(&hop.up.stream, ack);
+        let skips = if skips.bytes > skipped(union, ack).bytes { skips.count } else { 0 };
+        lost <= skips.max(missed(link.0, hop)).saturating_mul(2) && !hop.up.is_cut_off()
     };
     let onward = hops.iter().skip_while(|hop| hop.link() != link).skip(1);
-    (link.0, onward.take_while(|hop| is_leaky(hop.up)).last().map_or(link.1, |hop| hop.down.tap))
+    (link.0, onward.take_while(is_leaky).last().map_or(link.1, |hop| hop.down.tap))
 }

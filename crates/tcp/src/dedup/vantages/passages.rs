@@ -66,7 +66,7 @@ impl Connection {
             };
             let layered = vantages.layered_count(sender);
             direction.counts_loss &=
-                layered.is_none_or(|own| own.agrees_with(vantages.loss_between(sender, peer)));
+                layered.is_none_or(|own| own.agrees_with(vantages.loss_between(sender, peer, true)));
             let mut passages =
                 vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction);
             let timestamp = peer.has(SeenFlags::TIMESTAMPS).then_some(peer.ts_val.0);

@@ -137,7 +137,7 @@ impl Vantages {
         self.recount.as_ref().and_then(|_| self.census_of_payload(sender))
     }
 
-    pub(super) fn census_of_payload(&self, sender: &HalfConnection) -> Option<Census> {
+    pub(in crate::dedup::vantages) fn census_of_payload(&self, sender: &HalfConnection) -> Option<Census> {
         let mut census = self.census(sender);
         for (shown, own) in census.iter_mut().zip(&self.list) {
             shown.bytes = shown.bytes.wrapping_sub(self.has_shown_fin(own, sender).into());

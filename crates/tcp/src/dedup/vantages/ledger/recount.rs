@@ -1,9 +1,9 @@
 //! A direction's open ledger, and what its closed ones have found.
 
 use super::Ledger;
-use super::by_ttl::Layer;
 use super::entry::Entry;
 use super::lane::Lane;
+use super::layer::Layer;
 use super::verdict::Correction;
 use super::volume::Volume;
 use crate::ageing::Ageing;
