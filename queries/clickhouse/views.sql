@@ -285,11 +285,13 @@ CREATE OR REPLACE VIEW joined_legs AS
 WITH
     -- One direction of a leg. Its figures come from the upstream leg, unless only the other one saw it: 6 ranks them so.
     -- The legs' parts 7 add up to what the NAT lost.
-    (is_up, taps, between_taps, after_tap, link, gap_bytes) -> (is_up, taps, between_taps, after_tap, link, 2 * notEmpty(taps) + is_up,
+    (is_up, taps, between_taps, after_tap, link, gap_bytes, repeats) -> (is_up, taps, between_taps, after_tap, link, 2 * notEmpty(taps) + is_up,
         if(empty(taps) OR coalesce(gap_bytes > 0, 0), NULL,
-            if(is_up, after_tap, -after_tap - coalesce(between_taps, 0)))) AS crossing,
-    crossing(is_near_client, c2s_taps, c2s_lost_between_taps, c2s_lost_after_tap, c2s_lost_between, c2s_gap_bytes) AS c2s,
-    crossing(NOT is_near_client, s2c_taps, s2c_lost_between_taps, s2c_lost_after_tap, s2c_lost_between, s2c_gap_bytes) AS s2c,
+            if(is_up, repeats - coalesce(between_taps, 0), -repeats))) AS crossing,
+    crossing(is_near_client, c2s_taps, c2s_lost_between_taps, c2s_lost_after_tap, c2s_lost_between, c2s_gap_bytes,
+        c2s_retransmissions - c2s_lost_before_tap) AS c2s,
+    crossing(NOT is_near_client, s2c_taps, s2c_lost_between_taps, s2c_lost_after_tap, s2c_lost_between, s2c_gap_bytes,
+        s2c_retransmissions - s2c_lost_before_tap) AS s2c,
     way -> countIf(notEmpty(way.2)) = 2 AS is_seen_twice,
     way -> if(count(way.7) = 2 AND coalesce(sum(way.7) >= 0, 0), sum(way.7), NULL) AS lost_in_nat,
     way -> if(is_seen_twice(way), lost_in_nat(way) + sum(coalesce(way.3, 0)), argMax(way, way.6).3) AS lost_between_legs,

@@ -267,10 +267,10 @@ SELECT *,
 FROM compared;
 
 -- One direction of a leg. Its figures come from the upstream leg, unless only the other one saw it.
-CREATE OR REPLACE MACRO crossing(is_up, taps, between_taps, after_tap, link, gap_bytes) AS struct_pack(
+CREATE OR REPLACE MACRO crossing(is_up, taps, between_taps, after_tap, link, gap_bytes, repeats) AS struct_pack(
     is_up := is_up, taps := taps, between_taps := between_taps, after_tap := after_tap, link := link,
     rank := 2 * (taps != [])::INT + is_up::INT,
-    in_nat := if(taps = [] OR gap_bytes > 0, NULL, if(is_up, after_tap, -after_tap - coalesce(between_taps, 0))));
+    in_nat := if(taps = [] OR gap_bytes > 0, NULL, if(is_up, repeats - coalesce(between_taps, 0), -repeats)));
 CREATE OR REPLACE MACRO is_seen_twice(way) AS count_if(way.taps != []) = 2;
 CREATE OR REPLACE MACRO lost_in_nat(way) AS if(count(way.in_nat) = 2 AND sum(way.in_nat) >= 0, sum(way.in_nat), NULL)::BIGINT;
 CREATE OR REPLACE MACRO lost_between_legs(way) AS
@@ -287,8 +287,10 @@ CREATE OR REPLACE MACRO worst_link(way) AS CASE
 CREATE OR REPLACE VIEW connections AS
 WITH crossings AS (
     SELECT *,
-        crossing(is_near_client, c2s_taps, c2s_lost_between_taps, c2s_lost_after_tap, c2s_lost_between, c2s_gap_bytes) AS c2s,
-        crossing(NOT is_near_client, s2c_taps, s2c_lost_between_taps, s2c_lost_after_tap, s2c_lost_between, s2c_gap_bytes) AS s2c
+        crossing(is_near_client, c2s_taps, c2s_lost_between_taps, c2s_lost_after_tap, c2s_lost_between, c2s_gap_bytes,
+            c2s_retransmissions - c2s_lost_before_tap) AS c2s,
+        crossing(NOT is_near_client, s2c_taps, s2c_lost_between_taps, s2c_lost_after_tap, s2c_lost_between, s2c_gap_bytes,
+            s2c_retransmissions - s2c_lost_before_tap) AS s2c
     FROM paired_legs
 ), joined AS MATERIALIZED (
     -- DuckDB 1.5.1 deadlocks if this is left inside the union below.

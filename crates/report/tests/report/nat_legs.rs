@@ -197,7 +197,8 @@ async fn nat64_and_inbound_connections_are_joined() {
     to_another_server[1].server.set_ip([198, 51, 100, 8].into());
     let mut inbound = legs(3, [3, 7], START + MINUTE);
     inbound.iter_mut().for_each(|leg| std::mem::swap(&mut leg.client, &mut leg.server));
-    (inbound[1].c2s.lost_after_tap, inbound[1].c2s.retransmissions) = (Some(5), Some(5));
+    // No tap outside sees the ACKs.
+    (inbound[1].c2s.lost_after_tap, inbound[1].c2s.retransmissions) = (None, Some(5));
     let fixture = sink_of([[inside, outside], to_another_server, inbound].concat()).await;
     let found =
         cells(&fixture, "--address 203.0.113.0", "server_ip public_port nat64_ip c2s_lost_in_nat unpaired");

@@ -39,15 +39,23 @@ fn lost_between(leg: &Direction) -> i64 {
     leg.signed(Inferred::LostBetweenTaps).unwrap_or(0)
 }
 
+/// The segments that its first tap saw twice. `None` unless its taps saw all that passed them.
+fn repeats(leg: &Direction) -> Option<i64> {
+    let resent =
+        leg.signed(Inferred::Retransmissions).filter(|_| !leg.taps.is_empty() && leg.gap_bytes <= Some(0))?;
+    Some(resent.saturating_sub(leg.signed(Inferred::LostBeforeTap)?))
+}
+
+/// The same for its last tap.
+fn repeats_leaving(leg: &Direction) -> Option<i64> {
+    Some(repeats(leg)?.saturating_sub(lost_between(leg)))
+}
+
 impl Crossing<'_> {
-    /// What was lost behind the upstream leg's taps, and not behind the downstream leg's first.
+    /// The segments that left the upstream leg's taps twice, and reached the downstream leg's only once.
     pub fn lost_in_nat(self) -> Option<i64> {
         let Crossing { up, down } = self;
-        let after = |leg: &Direction| {
-            leg.signed(Inferred::LostAfterTap).filter(|_| !leg.taps.is_empty() && leg.gap_bytes <= Some(0))
-        };
-        Some(after(up)?.saturating_sub(after(down)?).saturating_sub(lost_between(down)))
-            .filter(|&lost| lost >= 0)
+        Some(repeats_leaving(up)?.saturating_sub(repeats(down)?)).filter(|&lost| lost >= 0)
     }
 
     fn merge(self) -> Direction {
@@ -95,10 +103,10 @@ impl<'a> NatLink<'a> {
         RecordFilter { time, active, tap, only_legs: true, retransmitted: true, ..RecordFilter::default() }
     }
 
-    /// Whether this leg's taps end where the link begins, and it has lost segments behind them.
+    /// Whether this leg's taps end where the link begins, and segments have left them twice.
     pub fn may_have_hit(self, leg: &Record, labels: &Labels) -> bool {
         let towards_nat = if is_inside(leg) == is_inbound(leg) { &leg.s2c } else { &leg.c2s };
-        leg.nat.is_some() && towards_nat.lost_after_tap > Some(0) && self.follows(&towards_nat.taps, labels)
+        leg.nat.is_some() && repeats_leaving(towards_nat) > Some(0) && self.follows(&towards_nat.taps, labels)
     }
 
     fn follows(self, taps: &Taps, labels: &Labels) -> bool {
