@@ -52,4 +52,6 @@ holds no subscriber, so it cannot take a subscriber's pseudonym. A NAT64 address
 The NAT's loss was at first null in every row with a gap at one of its taps. In the lab's capture one tap is taken for dark, and all 26 pairs lost their figure,
 and their other links' loss with it. Such a row is marked partial like any other, so it now keeps its figures. Only unseen bytes, which no mark shows, make them null.
 
-The DuckDB view first hung for good, using no CPU, on any sink with pieces and a query for all columns. DuckDB 1.5.1 did so with one thread too. Materialising the joined legs before the union ended that.
+The DuckDB view first hung for good, using no CPU, on any sink with pieces and a query for all columns. DuckDB 1.5.1 did so with one thread too.
+Materialising the joined legs ended that, until a query put the view into a union of its own. Lists in place of windows did not help, nor did turning optimizers off.
+The cause was a grouping or a window over a union, within another union. So the legs are now folded from the records themselves.

@@ -84,7 +84,9 @@ WITH sided AS NOT MATERIALIZED (
     GROUP BY ALL
 )
 SELECT sided.* REPLACE (coalesce(whole_began, sided.began) AS began),
-    endpoints IN (SELECT endpoints FROM sided WHERE version_1 UNION SELECT endpoints FROM halves) AS meets_version_1
+    endpoints IN (SELECT endpoints FROM sided WHERE version_1 UNION SELECT endpoints FROM halves) AS meets_version_1,
+    -- A piece from before its NAT was declared does not say so itself.
+    nat IS NOT NULL OR (endpoints, sided.began) IN (SELECT (endpoints, began) FROM sided WHERE nat IS NOT NULL) AS is_leg
 FROM sided LEFT JOIN halves USING (endpoints, began);
 
 -- The records on endpoints that version 1 has, with when their connection began and with its first piece's roles. A
@@ -102,7 +104,7 @@ WITH linked AS (
             AS fits,
         version_1 OR (resumed_from IS NULL AND first_seen <= lag(last_seen) OVER in_order + INTERVAL 1 HOUR) AS may_fit,
         if(lag(version_1) OVER in_order, fits AND may_fit, began = lag(began) OVER in_order) AS continues
-    FROM sided_records WHERE meets_version_1
+    FROM sided_records WHERE meets_version_1 AND NOT is_leg
     WINDOW in_order AS (PARTITION BY endpoints ORDER BY began, first_seen, last_seen)
 ), oriented AS (
     SELECT *,
@@ -124,19 +126,9 @@ CREATE OR REPLACE MACRO known_sum(count, has_sent) AS
     if(bool_or(has_sent AND count IS NULL), NULL, sum(count))::BIGINT;
 CREATE OR REPLACE MACRO visibility_of(taps) AS ['none', 'one', 'several'][least(len(taps), 2) + 1];
 
--- One row for the pieces of each connection, or of each leg through a NAT. docs/sink.md has each column's rule.
-CREATE OR REPLACE VIEW folded_records AS
-WITH resumed AS MATERIALIZED (
-    SELECT (client_ip, client_port, server_ip, server_port, resumed_from) AS identity
-    FROM records WHERE resumed_from IS NOT NULL
-), version_2 AS NOT MATERIALIZED (
-    SELECT * EXCLUDE (version_1, client_is_low, endpoints, meets_version_1),
-        (client_ip, client_port, server_ip, server_port, began) IN (SELECT identity FROM resumed) AS is_piece
-    FROM sided_records WHERE NOT meets_version_1
-), pieces AS (
-    FROM version_2 WHERE is_piece
-    UNION ALL BY NAME FROM version_1_pieces
-), ranked AS (
+-- One row for the pieces of each connection in `source`. docs/sink.md has each column's rule.
+CREATE OR REPLACE MACRO fold_pieces(source) AS TABLE
+WITH ranked AS (
     SELECT *, if(rtt_taps IS NULL, NULL, (coalesce(rtt_min_us, 4294967295), first_seen)) AS slowness,
         if(c2s_lost_between_taps > 0, (-c2s_lost_between_taps, first_seen), NULL) AS c2s_loss_rank,
         if(s2c_lost_between_taps > 0, (-s2c_lost_between_taps, first_seen), NULL) AS s2c_loss_rank,
@@ -151,7 +143,7 @@ WITH resumed AS MATERIALIZED (
             WHEN s2c_packets = 0 THEN NULL
             WHEN s2c_last_seq IS NOT NULL THEN 'half_open'
             WHEN ending = 'reset' THEN 'refused' END AS answer
-    FROM pieces
+    FROM query_table(source)
 ), joined AS (
     SELECT client_ip, client_port, server_ip, server_port,
         arg_min(roles_guessed, first_seen) AS roles_guessed,
@@ -202,16 +194,31 @@ WITH resumed AS MATERIALIZED (
         coalesce(arg_min(answer, first_seen) FILTER (answer != 'half_open'), max(answer)) AS late_answer
     FROM ranked GROUP BY client_ip, client_port, server_ip, server_port, began
 )
--- Most connections are one record, and grouping them would take most of the time and memory.
--- Each scan lists the files anew. A later piece that `resumed` lacks has come since the query began.
-SELECT * EXCLUDE (began, is_piece), 1::BIGINT AS pieces FROM version_2 WHERE NOT is_piece AND resumed_from IS NULL
-UNION ALL BY NAME
 SELECT * EXCLUDE (late_answer) REPLACE (partial_reasons != [] AS partial,
     if(handshake IN ('unanswered', 'half_open'), coalesce(late_answer, handshake), handshake) AS handshake,
     CASE WHEN c2s_taps = [] OR s2c_taps = [] THEN path WHEN c2s_taps = s2c_taps THEN 'symmetric' ELSE 'asymmetric' END
         AS path,
     scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope)
 FROM joined;
+
+-- The connections that pass no NAT.
+CREATE OR REPLACE VIEW plain_connections AS
+WITH resumed AS MATERIALIZED (
+    SELECT (client_ip, client_port, server_ip, server_port, resumed_from) AS identity
+    FROM records WHERE resumed_from IS NOT NULL
+), version_2 AS NOT MATERIALIZED (
+    SELECT * EXCLUDE (version_1, client_is_low, endpoints, meets_version_1, is_leg),
+        (client_ip, client_port, server_ip, server_port, began) IN (SELECT identity FROM resumed) AS is_piece
+    FROM sided_records WHERE NOT meets_version_1 AND NOT is_leg
+), pieces AS (
+    FROM version_2 WHERE is_piece
+    UNION ALL BY NAME FROM version_1_pieces
+)
+-- Most connections are one record, and grouping them would take most of the time and memory.
+-- Each scan lists the files anew. A later piece that `resumed` lacks has come since the query began.
+SELECT * EXCLUDE (began, is_piece), 1::BIGINT AS pieces FROM version_2 WHERE NOT is_piece AND resumed_from IS NULL
+UNION ALL BY NAME
+FROM fold_pieces('pieces');
 
 -- An IPv4 address in hexadecimal. An IPv6 address as it is, and on an inside leg also each IPv4 address that NAT64 may have put in it.
 CREATE OR REPLACE MACRO hex_groups(text) AS array_to_string([lpad(part, 4, '0') FOR part IN string_split(text, ':')], '');
@@ -228,8 +235,11 @@ CREATE OR REPLACE MACRO may_precede(one, other) AS
     other.first_seen <= one.first_seen + INTERVAL 2 SECOND OR one.is_near_client AND one.may_have_retried;
 
 -- A NAT's legs. Two that are one connection have the same `pair`. docs/nat.md has the rule.
+-- It reads no union of records, since `connections` would then deadlock DuckDB 1.5.
 CREATE OR REPLACE VIEW paired_legs AS
-WITH sided AS (
+WITH pieces AS (
+    FROM sided_records WHERE is_leg
+), sided AS (
     SELECT *, if(nat_end = 'client', server_port, client_port) AS far_port,
         if(nat_end = 'client', server_ip, client_ip) AS far_ip,
         if(nat_end = 'client', client_ip, server_ip) AS near_ip, if(nat_end = 'client', client_port, server_port) AS near_port,
@@ -240,7 +250,7 @@ WITH sided AS (
             may_have_retried := coalesce(c2s_retransmissions != 0, true),
             endpoint := if(':' IN near_ip, '[' || near_ip || ']', near_ip) || ':' || near_port) AS own,
         (nat, nat_end, far_port, client_isn) AS family
-    FROM folded_records WHERE nat IS NOT NULL
+    FROM fold_pieces('pieces')
 ), ordered AS (
     SELECT *, row_number() OVER in_order AS place,
         list(own) OVER (in_order ROWS BETWEEN 8 PRECEDING AND 8 FOLLOWING) AS neighbours
@@ -292,8 +302,7 @@ WITH crossings AS (
         crossing(NOT is_near_client, s2c_taps, s2c_lost_between_taps, s2c_lost_after_tap, s2c_lost_between, s2c_gap_bytes,
             s2c_retransmissions - s2c_lost_before_tap) AS s2c
     FROM paired_legs
-), joined AS MATERIALIZED (
-    -- DuckDB 1.5.1 deadlocks if this is left inside the union below.
+), joined AS (
     SELECT arg_max_null(COLUMNS('^((client|server)_(ip|port|rtt_us)|roles_guessed|client_isn|handshake.*|ending|rtt_.*|resumed_from|nat|leg|nat_end)$'), is_inside),
         min(first_seen) AS first_seen, max(last_seen) AS last_seen, arg_min(path, is_inside) AS path,
         ordered_reasons(flatten(list(partial_reasons))) AS partial_reasons, union_of(missing_taps) AS missing_taps,
@@ -315,7 +324,7 @@ WITH crossings AS (
 )
 SELECT *, NULL AS public_ip, NULL AS public_port, NULL AS nat64_ip, NULL AS c2s_lost_in_nat, NULL AS s2c_lost_in_nat,
     NULL AS unpaired, NULL AS candidates
-FROM folded_records WHERE nat IS NULL
+FROM plain_connections
 UNION ALL BY NAME
 SELECT *, partial_reasons != [] AS partial,
     scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope

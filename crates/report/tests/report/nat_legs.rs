@@ -340,6 +340,7 @@ pub async fn sink_with_all_kinds() -> Fixture {
             own.client_isn.take_if(|_| rng.random_bool(0.03));
             if rng.random_bool(0.9) {
                 own.c2s.taps = leg.c2s.taps;
+                own.path = Path::of(&own.c2s.taps, &own.s2c.taps, own.path != Path::NoReply);
             }
             for sent in [&mut own.c2s, &mut own.s2c] {
                 sent.gap_bytes.take_if(|_| rng.random_bool(0.8));
@@ -365,7 +366,10 @@ pub async fn sink_with_all_kinds() -> Fixture {
         }
         records.extend(pair.into_iter().filter(|_| rng.random_bool(0.95)));
     }
-    records.extend([lossy_legs(3000).into(), retried_legs(3001)].concat());
+    let mut half_seen = retried_legs(3002);
+    // No inside tap saw its first piece, which is therefore no leg.
+    half_seen[0].c2s.taps = [0].into_iter().collect();
+    records.extend([lossy_legs(3000).into(), retried_legs(3001), half_seen].concat());
     sink_of(records).await
 }
 
