@@ -177,6 +177,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [One row for a connection](one-row-for-a-connection.md) | How `records` and the views join a connection's pieces. |
 | [Joining a NAT's legs](joining-legs.md) | Both ISNs and no rival, found by a second search. The pool always has pseudonyms. |
 | [The console's search](console-search.md) | Join on the server, and search by what reports count; fall back to records when that takes too long. |
+| [Showing the packets](showing-the-packets.md) | Agents park a link at every node, and the window scale lies in a SYN's unused field. |
 | [Open connections](open-connections.md) | Ask the workers, a bounded part of a shard at a time. |
 | [Traffic alerts](traffic-alerts.md) | The console exports gauges of one finished minute; the thresholds, and the times to fire. |
 | [Incidents on a link](link-incidents.md) | A link's addresses come from records and open connections, not from summaries. |

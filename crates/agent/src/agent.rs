@@ -13,7 +13,9 @@ use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, TapCounters};
 use crosstap_protocol::tap_buffer::{Capacity, DiskUse, MAX_SLICE_BYTES, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
+use crosstap_store::Reader;
 use crosstap_timing::Micros;
+use futures::future::{OptionFuture, join};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -23,6 +25,7 @@ use crate::history::{History, HistoryEvent};
 use crate::hold_note::{HoldFile, HoldNote};
 use crate::keeper::{Keep, Keeper};
 use crate::link::NodeLink;
+use crate::parked::Searcher;
 use crate::scribe::Scribe;
 use crate::shared::{SharedTap, SharedTapState};
 use crate::source::{Slicing, Source};
@@ -70,6 +73,7 @@ pub(crate) struct Agent {
     source: Source,
     slicing: Slicing,
     client: Client,
+    searcher: Option<Searcher>,
     options: Options,
     presence: Option<Presence>,
     hold_file: Option<HoldFile>,
@@ -129,7 +133,9 @@ impl Agent {
             .flatten();
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
         let shared = Arc::new(SharedTap::new(name, hello, buffer, history, slicing.max_skew));
+        let store = options.keep.as_ref().map(|keep| Reader::new(&keep.dir, name, slicing.sharding.clone()));
         Ok(Agent {
+            searcher: store.map(|store| Searcher::new(Arc::clone(&shared), tls.clone(), store)),
             shared,
             source,
             slicing,
@@ -143,7 +149,7 @@ impl Agent {
     /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
     /// since the cluster would keep the process's other taps waiting for it. If `warns` is set, it logs lost nodes.
     pub fn run(self, runtime: &Handle, stop: &AtomicBool, warns: bool) -> TapResult {
-        let Agent { shared, source, slicing, client, options, presence, hold_file } = self;
+        let Agent { shared, source, slicing, client, searcher, options, presence, hold_file } = self;
         let (mut scribe, is_resumable) =
             (Scribe::new(&shared, &options, presence, hold_file), source.is_resumable());
         let digest = slicing.sharding.digest();
@@ -172,7 +178,8 @@ impl Agent {
                         calls.entry(node).or_insert_with(|| {
                             let session =
                                 NodeLink::new(Arc::clone(&shared), Arc::clone(&detours), node, warns);
-                            links.spawn_on(client.clone().run(session), runtime)
+                            let parked = OptionFuture::from(searcher.clone().map(|own| own.park_at(node)));
+                            links.spawn_on(join(client.clone().run(session), parked), runtime)
                         });
                     } else if let Some(call) = calls.remove(&node) {
                         call.abort();

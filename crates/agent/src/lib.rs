@@ -16,6 +16,7 @@ mod keeper;
 mod link;
 mod link_log;
 mod open_watch;
+mod parked;
 mod scribe;
 mod shared;
 mod source;

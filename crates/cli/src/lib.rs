@@ -16,12 +16,14 @@ mod process;
 mod pseudonyms;
 mod tunnels;
 mod unwatched;
+mod verdicts;
 
 use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::*;
+use crosstap_host::audit::AuditLog;
 
 /// Unlike the system's allocator, it gives memory back after a burst.
 #[global_allocator]
@@ -70,6 +72,8 @@ enum CliCommand {
     Records(records::Args),
     /// Look up the connections that are open now, with their figures so far
     Connections(connections::Args),
+    /// Fetch the packets that taps keep, as pcapng
+    Packets(packets::Args),
     /// Summarise what was exported
     Report(report::Args),
     /// Follow a sink into ClickHouse, Kafka, an IPFIX collector or standard output
@@ -104,6 +108,7 @@ fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
         log_format,
         matches!(command, Node(_) | Tap(_) | Replay(_) | Demo(_) | Bench(_) | Console(_) | Ship(_)),
     )?;
+    AuditLog::new(Box::new(move |event| log::at_once(log_format, event))).install();
     // `gen` writes made-up traffic, and `init` a file that services must read and keys that it closes itself.
     if !matches!(command, CliCommand::Gen(_) | CliCommand::Init(_)) {
         process::keep_files_private();
@@ -124,6 +129,7 @@ fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
         CliCommand::Admin(args) => admin::run(args),
         CliCommand::Records(args) => records::run(args),
         CliCommand::Connections(args) => connections::run(args),
+        CliCommand::Packets(args) => packets::run(args),
         CliCommand::Report(args) => report::run(args),
         CliCommand::Ship(args) => ship::run(args),
         CliCommand::Console(args) => console::run(args, log_format),

@@ -3,12 +3,15 @@
 use std::io::{self, BufWriter, StdoutLock, Write};
 use std::ops::ControlFlow;
 
+use crosstap_config::Config;
+use crosstap_evidence::Connection;
 use crosstap_export::Labels;
 use crosstap_record::Record;
 use crosstap_report::text::{RecordPrinter, TextFormat, Value};
 use crosstap_report::{Explanation, JoinedConnection, Translation, community_id};
 
 use crate::output;
+use crate::verdicts::Verdicts;
 
 /// What a pipe holds.
 const PIPE_BYTES: usize = 1 << 16;
@@ -26,7 +29,7 @@ pub struct ListingArgs {
     /// How records are printed; a table shows the main columns only
     #[arg(long, default_value = "table")]
     format: TextFormat,
-    /// Tell each connection in plain words
+    /// Tell each connection in plain words. With --config, begin with what the packets that taps keep show
     #[arg(long, conflicts_with_all = ["format", "community_id"])]
     explain: bool,
 }
@@ -63,6 +66,7 @@ impl ListingArgs {
             listing: self,
             printer: (!self.explain).then_some(printer),
             is_held,
+            verdicts: None,
             printed: 0,
             outcome: Ok(()),
         })
@@ -74,11 +78,17 @@ pub struct ListingPrinter<'a> {
     /// Prints the rows. `None` if each connection is told in plain words instead.
     printer: Option<RecordPrinter<BufWriter<StdoutLock<'static>>>>,
     is_held: bool,
+    verdicts: Option<Verdicts>,
     printed: usize,
     outcome: io::Result<()>,
 }
 
 impl ListingPrinter<'_> {
+    /// Begins each explanation with a verdict, if this cluster's taps keep the packets.
+    pub fn with_verdicts(self, cluster: Option<&Config>) -> Self {
+        ListingPrinter { verdicts: cluster.and_then(Verdicts::new), ..self }
+    }
+
     /// Breaks once the limit is reached, or printing has failed.
     pub fn print(&mut self, record: &Record, labels: &Labels) -> ControlFlow<()> {
         self.print_row(record, labels, None)
@@ -103,11 +113,13 @@ impl ListingPrinter<'_> {
                 printer.print_with_extra(record, labels, pieces.into_iter().chain(id).chain(of_nat))
             }
             None => {
-                writeln!(
-                    io::stdout(),
-                    "{}",
-                    Explanation::of(record, labels, self.is_held).through(nat, record, labels)
-                )
+                let explanation = Explanation::of(record, labels, self.is_held).through(nat, record, labels);
+                match &mut self.verdicts {
+                    Some(verdicts) => {
+                        verdicts.print(Connection::of(record, labels).with_legs(joined), explanation)
+                    }
+                    None => writeln!(io::stdout(), "{explanation}"),
+                }
             }
         };
         self.printed += 1;
@@ -118,6 +130,7 @@ impl ListingPrinter<'_> {
     /// Returns how many rows were printed.
     pub fn finish(self) -> io::Result<usize> {
         self.outcome?;
+        self.verdicts.map_or(Ok(()), |mut verdicts| verdicts.flush())?;
         self.printer.map_or(Ok(()), RecordPrinter::finish)?;
         Ok(self.printed)
     }

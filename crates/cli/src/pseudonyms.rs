@@ -19,6 +19,10 @@ pub struct PseudonymArgs {
 }
 
 impl PseudonymArgs {
+    pub fn has_key(&self) -> bool {
+        self.pseudonym_key.is_some()
+    }
+
     pub fn load(&self) -> anyhow::Result<Option<Pseudonyms>> {
         let Some(path) = &self.pseudonym_key else { return Ok(None) };
         let read = || Pseudonyms::new(&std::fs::read_to_string(path)?, &self.subscribers);

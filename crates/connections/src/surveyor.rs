@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use crosstap_net::{AdminClient, Client, MAX_ADMIN_FRAME_BYTES, Service, TargetNode};
+use crosstap_net::{AdminClient, Client, MAX_ADMIN_FRAME_BYTES, Service};
 use crosstap_protocol::messages;
 use crosstap_protocol::status::NodeStatus;
 use crosstap_report::{RecordFilter, ReportError};
@@ -68,10 +68,7 @@ impl Surveyor {
     }
 
     async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<NodeAnswer> {
-        // The configuration may reach it under another address than its peers do.
-        let listed = self.admin.listed_nodes().iter().filter(|entry| entry.name == node.name);
-        let target = listed
-            .fold(TargetNode::new(&node.name, &node.address), |target, entry| target.or_at(&entry.address));
+        let target = self.admin.target_of(node);
         let (name, silence) = (format!("node {}", node.name), || format!("node {}: no answer", node.name));
         let link = timeout(TRANSIT_TIME, self.client.connect(&target)).await.ok().with_context(silence)??;
         let (mut reader, mut writer) = link.split();

@@ -2,6 +2,7 @@
 
 import { bytes, card, errorCard, exact, html, millis, table } from "./dom.js";
 import { applyForms } from "./filters.js";
+import { packetViews } from "./ladder.js";
 import { Refusal, ask, objects, patience, problems, state } from "./query.js";
 
 // [parameter, label, kind], where the kind is a text box's width, a list of choices, or "flag".
@@ -181,10 +182,13 @@ function showRecord({ words, ...record }) {
   const whole = names.filter((name) => !/^(c2s|s2c)_/.test(name));
   const directed = names.filter((name) => name.startsWith("c2s_")).map((name) => name.slice(4));
   const side = (prefix) => [`#${prefix}`, (name) => plain(record[`${prefix}_${name}`])];
+  const [verdict, ladder] = words.packets ? packetViews(words.packets) : [];
   const dialog = html("dialog", { close: () => dialog.remove() },
     html("form", { method: "dialog" }, html("button", {}, "Close")),
     html("h2", {}, words.title),
+    verdict,
     html("dl", {}, words.topics.flatMap(([heading, sentences]) => [html("dt", {}, heading), html("dd", {}, lines(sentences))])),
+    ladder,
     html("details", {},
       html("summary", {}, "All columns"),
       html("p", { class: "note" }, "A dash is a value that cannot be known."),

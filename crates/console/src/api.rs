@@ -13,6 +13,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use clap::ValueEnum;
 use crosstap_connections::Survey;
+use crosstap_evidence::{Connection, Fetched, Selection};
 use crosstap_export::layout::minute_start;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
@@ -30,6 +31,7 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::packets::{self, ConnectionOptions, PacketSource};
 use crate::period::{PageRange, ShownMinutes, silent_for};
 use crate::users::{Asker, log_look_up};
 use crate::{OpenSource, StatusSource};
@@ -50,6 +52,7 @@ struct Api {
     table: Option<crosstap_output::TableSearch>,
     status: Option<StatusSource>,
     open: Option<OpenSource>,
+    packets: Option<PacketSource>,
     turns: Semaphore,
 }
 
@@ -60,6 +63,7 @@ pub fn routes(
     table: Option<crosstap_output::TableSearch>,
     status: Option<StatusSource>,
     open: Option<OpenSource>,
+    packets: Option<PacketSource>,
 ) -> Router {
     Router::new()
         .route("/api/sink", get(describe_sink))
@@ -67,7 +71,16 @@ pub fn routes(
         .route("/api/report/{kind}", get(report))
         .route("/api/records", get(records))
         .route("/api/connections", get(open_connections))
-        .with_state(Arc::new(Api { sink, table, status, open, turns: Semaphore::new(QUERIES_AT_ONCE) }))
+        .route("/api/packets", get(ladder))
+        .route("/api/packets.pcapng", get(packet_file))
+        .with_state(Arc::new(Api {
+            sink,
+            table,
+            status,
+            open,
+            packets,
+            turns: Semaphore::new(QUERIES_AT_ONCE),
+        }))
 }
 
 async fn describe_sink(
@@ -146,7 +159,7 @@ async fn records(
     let limit = |time| if verdict.is_ok() { time } else { Duration::ZERO };
     let (join_time, search_time) = (limit(JOIN_TIME), limit(SEARCH_TIME));
     let verdict = verdict.unwrap_or_else(|_| Ok(Verdict { problem: Some(silence()), note: None }))?;
-    let mut found = Latest::default();
+    let mut found = Latest { offers_packets: api.packets.is_some(), ..Latest::default() };
     let search = async {
         match joined {
             true => timeout(join_time, found.add_connections(store, filter.clone())).await,
@@ -219,7 +232,7 @@ async fn open_connections(
             Ok(error) => error.into(),
             Err(error) => ErrorResponse(StatusCode::BAD_GATEWAY, format!("{error:#}")),
         })?;
-    let mut found = Latest { is_held: true, ..Latest::default() };
+    let mut found = Latest { is_held: true, offers_packets: api.packets.is_some(), ..Latest::default() };
     doubts.extend(pieces.join(&api.sink, &filter, |joined| found.add_joined(joined)).await);
     let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Ok(Json(json!({
@@ -232,6 +245,52 @@ async fn open_connections(
     })))
 }
 
+async fn ladder(
+    State(api): State<Arc<Api>>,
+    asker: Asker,
+    parameters: Parameters,
+) -> Result<Response, ErrorResponse> {
+    show_packets(&api, asker, parameters, |connection, fetched| {
+        packets::ladder(connection, fetched).into_response()
+    })
+    .await
+}
+
+async fn packet_file(
+    State(api): State<Arc<Api>>,
+    asker: Asker,
+    parameters: Parameters,
+) -> Result<Response, ErrorResponse> {
+    show_packets(&api, asker, parameters, |_, fetched| packets::file(fetched).into_response()).await
+}
+
+async fn show_packets(
+    api: &Api,
+    asker: Asker,
+    parameters: Parameters,
+    show: fn(&Connection, &Fetched) -> Response,
+) -> Result<Response, ErrorResponse> {
+    let refusal = |why: &str| ErrorResponse(StatusCode::FORBIDDEN, why.into());
+    let user = asker.as_ref().map(|asker| asker.user().to_owned());
+    let (fetch, user) =
+        api.packets.as_ref().zip(user).ok_or_else(|| refusal("This console shows no packets."))?;
+    log_look_up(asker).await.map_err(unlogged)?;
+    let connection = options::<ConnectionOptions>(parameters)?.connection();
+    let filter = RecordFilter { endpoints: connection.legs.concat(), ..RecordFilter::default() };
+    if let Some(table) = &api.table
+        && table.keyless_doubt(&filter).await?.is_some()
+    {
+        return Err(refusal("A console that shows pseudonyms shows no packets."));
+    }
+    let (_turn, mut selection) = (api.turns.acquire().await, Selection::default());
+    selection.add(&connection);
+    let failure = |error: anyhow::Error| ErrorResponse(StatusCode::BAD_GATEWAY, format!("{error:#}"));
+    let fetched = fetch(selection, user).await.map_err(failure)?;
+    tokio::task::spawn_blocking(move || show(&connection, &fetched))
+        .await
+        .map_err(|error| failure(error.into()))
+}
+
 fn columns(is_joined: bool) -> Vec<&'static str> {
     let of_joined = ["pieces"].into_iter().chain(Translation::COLUMNS).filter(|_| is_joined);
     record_columns().chain(["community_id"]).chain(of_joined).collect()
@@ -242,8 +301,9 @@ fn columns(is_joined: bool) -> Vec<&'static str> {
 struct Latest {
     /// The nodes still hold them.
     is_held: bool,
+    offers_packets: bool,
     /// The rows, ordered by `last_seen` and then as they were found.
-    rows: BTreeMap<(CaptureTime, usize), (Vec<Value>, Explanation)>,
+    rows: BTreeMap<(CaptureTime, usize), (Vec<Value>, serde_json::Value)>,
     count: usize,
     problems: Vec<Problem>,
 }
@@ -298,7 +358,11 @@ impl Latest {
                 row.push(Value::Number(joined.pieces as i64));
                 row.extend(Translation::values(nat, record));
             }
-            let words = Explanation::of(record, labels, self.is_held).through(nat, record, labels);
+            let mut words = json!(Explanation::of(record, labels, self.is_held).through(nat, record, labels));
+            if self.offers_packets {
+                words["packets"] =
+                    ConnectionOptions::parameters(&Connection::of(record, labels).with_legs(joined));
+            }
             self.rows.insert(key, (row, words));
         }
     }

@@ -6,7 +6,7 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const ASSETS: [(&str, &str, &str); 14] = [
+const ASSETS: [(&str, &str, &str); 15] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
@@ -17,6 +17,7 @@ const ASSETS: [(&str, &str, &str); 14] = [
     ("/filters.js", SCRIPT, include_str!("../assets/filters.js")),
     ("/health.js", SCRIPT, include_str!("../assets/health.js")),
     ("/heatmap.js", SCRIPT, include_str!("../assets/heatmap.js")),
+    ("/ladder.js", SCRIPT, include_str!("../assets/ladder.js")),
     ("/links.js", SCRIPT, include_str!("../assets/links.js")),
     ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
     ("/rankings.js", SCRIPT, include_str!("../assets/rankings.js")),

@@ -1,10 +1,11 @@
-//! The web console. It only reads: the sink's summaries and records, and the cluster's status and open connections.
+//! The web console. It only reads: the sink's summaries and records, and the cluster's status, open connections and kept packets.
 
 mod access;
 mod api;
 mod assets;
 mod guesses;
 mod metrics;
+mod packets;
 mod period;
 mod users;
 
@@ -20,6 +21,7 @@ use crosstap_output::TableSearch;
 use crosstap_report::RecordFilter;
 use crosstap_sink::Sink;
 use futures::future::BoxFuture;
+pub use packets::PacketSource;
 use tokio::net::TcpListener;
 pub use users::LoginProxy;
 
@@ -44,6 +46,8 @@ pub struct Options {
     pub proxy: Option<LoginProxy>,
     pub status: Option<StatusSource>,
     pub open: Option<OpenSource>,
+    /// It is asked only for a user whom the proxy has named.
+    pub packets: Option<PacketSource>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +75,7 @@ pub struct Console {
 
 impl Console {
     pub async fn bind(options: Options) -> Result<Console, ConsoleError> {
-        let Options { sink, search, listen, password, proxy, status, open } = options;
+        let Options { sink, search, listen, password, proxy, status, open, packets } = options;
         match &password {
             None if proxy.is_some() => return Err(ConsoleError::UnprovenProxy),
             None if !listen.ip().is_loopback() => return Err(ConsoleError::Exposed(listen)),
@@ -85,7 +89,7 @@ impl Console {
         let address = listener.local_addr().map_err(|error| ConsoleError::Listen(listen, error))?;
         let secret = password.map_or_else(Secret::random_token, Secret::Password);
         let root = secret.root();
-        let mut pages = api::routes(sink.clone(), search, status, open).merge(assets::routes());
+        let mut pages = api::routes(sink.clone(), search, status, open, packets).merge(assets::routes());
         if let Some(proxy) = proxy {
             pages = pages.layer(axum::middleware::from_fn_with_state(proxy, users::name_user));
         }

@@ -3,29 +3,24 @@
 //! Anybody can write a header. So this runs only behind the console's password, which the proxy adds to each request.
 
 use std::io;
-use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tokio::sync::Mutex;
-
-/// Writes what its argument logs before it returns, whatever the log's level.
-pub type LogAtOnce = dyn Fn(&dyn Fn()) -> io::Result<()> + Send;
+use crosstap_host::audit::{AuditLog, LogAtOnce};
 
 #[derive(Clone)]
 pub struct LoginProxy {
     header: HeaderName,
-    /// One line at a time, so that a log that hangs takes only one thread.
-    log: Arc<Mutex<Box<LogAtOnce>>>,
+    log: AuditLog,
 }
 
 impl LoginProxy {
     /// The proxy names the user in `header`.
     pub fn new(header: HeaderName, log: Box<LogAtOnce>) -> LoginProxy {
-        LoginProxy { header, log: Arc::new(Mutex::new(log)) }
+        LoginProxy { header, log: AuditLog::new(log) }
     }
 }
 
@@ -38,14 +33,19 @@ pub struct NamedRequest {
     proxy: LoginProxy,
 }
 
+impl NamedRequest {
+    pub fn user(&self) -> &str {
+        &self.user
+    }
+}
+
 /// `None` if there is no login proxy.
 pub type Asker = Option<Extension<NamedRequest>>;
 
 /// Whatever answers with subscribers' addresses calls this first, and gives no answer if it fails.
 pub async fn log_look_up(asker: Asker) -> io::Result<()> {
     let Some(Extension(NamedRequest { user, path, filters, proxy })) = asker else { return Ok(()) };
-    let log = proxy.log.lock_owned().await;
-    tokio::task::spawn_blocking(move || log(&|| tracing::info!(user, path, filters, "look-up"))).await?
+    proxy.log.log(move || tracing::info!(user, path, filters, "look-up")).await
 }
 
 pub async fn name_user(

@@ -1,6 +1,8 @@
 //! What a process needs of its host. The modules know nothing of each other, or of the cluster.
 
 #[cfg(feature = "io")]
+pub mod audit;
+#[cfg(feature = "io")]
 pub mod clock;
 #[cfg(feature = "io")]
 pub mod http;

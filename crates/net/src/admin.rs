@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use crosstap_config::{Config, NodeEntry};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
-use crosstap_protocol::status::Status;
+use crosstap_protocol::status::{NodeStatus, Status};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -72,6 +72,12 @@ impl AdminClient {
     /// The nodes in the configuration.
     pub fn listed_nodes(&self) -> &[NodeEntry] {
         &self.nodes
+    }
+
+    /// The configuration may reach a node under another address than its peers do.
+    pub fn target_of(&self, node: &NodeStatus) -> TargetNode {
+        let listed = self.nodes.iter().filter(|entry| entry.name == node.name);
+        listed.fold(TargetNode::new(&node.name, &node.address), |target, entry| target.or_at(&entry.address))
     }
 
     /// Shakes hands with most of a few nodes, unless it has lately. A node whose key is stolen would not say that it

@@ -4,7 +4,7 @@ use crosstap_config::Identity;
 
 /// The version of all services. Raise the number when a message comes to mean something else. The rest is a digest
 /// of the messages' layouts, which a test of `crosstap-node` works out.
-pub const WIRE_VERSION: &str = "6.2fdf3d16";
+pub const WIRE_VERSION: &str = "6.993d64ec";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Service {
@@ -22,11 +22,24 @@ pub enum Service {
     Connections,
     /// A tap's way to a node through another.
     Relay,
+    /// Requests for the packets that taps keep.
+    Packets,
+    /// A tap's parked link, on which a node passes those requests on.
+    Parked,
 }
 
 impl Service {
-    pub(crate) const ALL: [Self; 7] =
-        [Self::Raft, Self::Control, Self::Copies, Self::Feed, Self::Admin, Self::Connections, Self::Relay];
+    pub(crate) const ALL: [Self; 9] = [
+        Self::Raft,
+        Self::Control,
+        Self::Copies,
+        Self::Feed,
+        Self::Admin,
+        Self::Connections,
+        Self::Relay,
+        Self::Packets,
+        Self::Parked,
+    ];
 
     /// The ALPN name.
     pub(crate) fn protocol(self) -> String {
@@ -38,6 +51,8 @@ impl Service {
             Self::Admin => "admin",
             Self::Connections => "connections",
             Self::Relay => "relay",
+            Self::Packets => "packets",
+            Self::Parked => "parked",
         };
         format!("crosstap-{name}/{WIRE_VERSION}")
     }
@@ -45,8 +60,10 @@ impl Service {
     pub(crate) fn admits(self, identity: &Identity) -> bool {
         match identity {
             Identity::Node(_) => matches!(self, Self::Raft | Self::Control | Self::Copies),
-            Identity::Tap(_) => matches!(self, Self::Feed | Self::Relay),
-            Identity::Admin | Identity::Console => matches!(self, Self::Admin | Self::Connections),
+            Identity::Tap(_) => matches!(self, Self::Feed | Self::Relay | Self::Parked),
+            Identity::Admin | Identity::Console => {
+                matches!(self, Self::Admin | Self::Connections | Self::Packets)
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ mod mark_reads;
 mod marker;
 mod metrics;
 mod pack;
+mod packets;
 mod passed_time;
 mod progress;
 mod quota;
@@ -157,6 +158,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         joiner: Arc::default(),
         workers: Arc::default(),
         progress: Arc::default(),
+        parked: Default::default(),
     };
     if let Some(addresses) = metrics_addresses {
         metrics::start(

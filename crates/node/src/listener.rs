@@ -16,6 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::disk::Disk;
 use crate::founding::Founder;
 use crate::handle::Handle;
+use crate::packets::ParkedAgents;
 use crate::progress::ProgressWriter;
 use crate::quota::{Limits, Quota};
 use crate::replica::Replica;
@@ -43,6 +44,7 @@ pub struct Services {
     /// Set once the node has joined the cluster.
     pub workers: Arc<OnceLock<Arc<Threads>>>,
     pub progress: Arc<ProgressWriter>,
+    pub parked: ParkedAgents,
 }
 
 pub async fn accept(listener: TcpListener, services: Services) {
@@ -102,6 +104,10 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         }
         (Identity::Admin | Identity::Console, Service::Connections) => {
             connections::serve(link, &services).await
+        }
+        (Identity::Tap(name), Service::Parked) => services.parked.park(name, link).await,
+        (Identity::Admin | Identity::Console, Service::Packets) => {
+            services.parked.relay(&identity, link, &consensus).await
         }
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };

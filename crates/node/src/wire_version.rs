@@ -7,6 +7,7 @@ use crosstap_net::{LinkMessages, WIRE_VERSION};
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_protocol::admin::{AdminReply, AdminRequest};
 use crosstap_protocol::messages::{Introduction, Report, ToNode, ToTap};
+use crosstap_protocol::packets::{Admission, PacketRequest, RelayedPart, RelayedQuestion};
 use crosstap_slice::Encoder;
 use crosstap_testkit::layout;
 use crosstap_timing::CaptureTime;
@@ -47,6 +48,7 @@ fn the_version_ends_in_a_digest_of_every_message() {
         layout::<Report>(),
         layout::<(AdminRequest, AdminReply)>(),
         layout::<(Question, NodeReply)>(),
+        layout::<(PacketRequest, Admission, RelayedQuestion, RelayedPart)>(),
         layout::<(RaftMessages, StoredCommand, StoredState)>(),
         layout::<(copies::CopyRequest, pack::PackEntry)>(),
     ];

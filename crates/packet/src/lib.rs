@@ -17,6 +17,7 @@ mod parser;
 mod plain;
 mod possible_mirror;
 mod prefetch;
+mod rebuild;
 mod row;
 mod segment;
 mod skip;

@@ -7,6 +7,7 @@ pub mod certificates;
 pub mod clock;
 pub mod ids;
 pub mod messages;
+pub mod packets;
 pub mod seals;
 pub mod status;
 pub mod tap_buffer;

@@ -26,7 +26,7 @@ const FILES_AT_ONCE: usize = 8;
 const ROW_GROUPS_AT_ONCE: usize = 8;
 
 /// A record must pass every filter that is set.
-#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct RecordFilter {
     /// An address or prefix that holds either endpoint; give two to find the connections between them
     #[arg(long = "address", visible_aliases = ["prefix", "ip"], value_name = "PREFIX", value_parser = parse_prefix)]
@@ -107,6 +107,12 @@ impl RecordFilter {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether it has only addresses, ports and times, by which a packet can be judged without its record.
+    pub fn is_about_packets(&self) -> bool {
+        let RecordFilter { addresses, endpoints, port, time, .. } = self.clone();
+        *self == RecordFilter { addresses, endpoints, port, time, ..RecordFilter::default() }
     }
 
     /// What to tell the user if some of the time range has expired. Ask it after the search, during which more may.

@@ -8,7 +8,7 @@ use crosstap_export::layout::{minute_of, minutes_until};
 use crosstap_timing::{CaptureTime, DurationError, Micros, parse_duration};
 
 /// A range of time.
-#[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct TimeRange {
     /// Only events, or records last seen, at or after TIME: "2027-01-05 09:30" (UTC), RFC 3339, or an age such as 15m
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]

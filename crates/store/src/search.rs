@@ -1,7 +1,7 @@
 //! Finds the packets of some connections or addresses in a store.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -20,7 +20,7 @@ use crate::name::{FileName, Standing, folder_of, list};
 /// So many files are read at once, since each takes several reads that wait for the one before.
 const THREADS: usize = 4;
 /// The limit on packets is heeded after each group of files.
-const GROUP_FILES: usize = 16 * THREADS;
+const GROUP_FILES: usize = 4 * THREADS;
 /// A network is looked up name by name if it has no more bits than this. For a wider one every slice is read.
 const LISTED_BITS: u8 = 8;
 
@@ -46,7 +46,7 @@ pub struct Found {
     pub lossy: Spans,
     /// Here it has not, or only some: the time has expired, was not written or is yet to be, or its file is damaged.
     pub holes: Spans,
-    /// Where `most_packets` was reached, if it was.
+    /// Where `most_packets` was reached or the time ran out, if either did.
     pub stopped_at: Option<CaptureTime>,
 }
 
@@ -58,9 +58,13 @@ pub struct Reader {
     sharding: Sharding,
 }
 
-struct Wanted {
-    keys: HashSet<FlowKey>,
-    key_shards: BTreeSet<u16>,
+/// Whether a connection is wanted of the batch with this time.
+type Filter<'a> = dyn Fn(&FlowKey, &Range<CaptureTime>) -> bool + Sync + 'a;
+
+struct Wanted<'a> {
+    filter: &'a Filter<'a>,
+    /// With their shards.
+    keys: HashMap<FlowKey, u16>,
     networks: Vec<IpNet>,
     /// `None` if a network has too many.
     names: Option<Vec<Name>>,
@@ -80,18 +84,50 @@ impl Reader {
 
     /// Blocks for as long as the disk does. It fails only if the folder cannot be listed.
     pub fn find(&self, query: &Query) -> io::Result<Found> {
+        self.find_where(query, &|_, _| true, || true)
+    }
+
+    /// Only the connections that also pass `filter`. A file that can have none is not read, and is a hole. It stops early
+    /// once it no longer `has_time`.
+    pub fn find_where(
+        &self,
+        query: &Query,
+        filter: &Filter,
+        has_time: impl Fn() -> bool,
+    ) -> io::Result<Found> {
         let mut names = list(&self.folder, &self.tap)?;
         names.retain(|name| {
             name.standing != Standing::Unfinished && name.from < query.time.end && query.time.start < name.to
         });
         names.sort_by_key(|name| name.to);
-        let wanted = Wanted::new(query, &self.sharding);
+        let wanted = Wanted::new(query, filter, &self.sharding);
+        names.retain(|name| {
+            !wanted.networks.is_empty() || wanted.key_shards(name.from..name.to).next().is_some()
+        });
         let pool = rayon::ThreadPoolBuilder::new().num_threads(THREADS).build().map_err(io::Error::other)?;
-        let searched = names.chunks(GROUP_FILES).flat_map(|group| {
+        // Without the index, each file of a group may be held whole.
+        let (group_files, mut unread) =
+            (if wanted.names.is_some() { GROUP_FILES } else { THREADS }, &names[..]);
+        let groups = std::iter::from_fn(|| {
+            let group = unread.split_off(..group_files.min(unread.len()))?;
+            // Rivals stay together.
+            let rivals =
+                unread.iter().take_while(|next| Some(next.to) == group.last().map(|last| last.to)).count();
+            Some([group, unread.split_off(..rivals)?].concat()).filter(|group| !group.is_empty())
+        });
+        let mut out_of_time_at = None;
+        let in_time = groups.enumerate().take_while(|(at, group)| {
+            out_of_time_at = (*at > 0 && !has_time()).then_some(group[0].from);
+            out_of_time_at.is_none()
+        });
+        let searched = in_time.flat_map(|(_, group)| {
             let search = |name: &FileName| self.search(*name, &wanted).ok();
             pool.install(|| group.par_iter().filter_map(search).collect::<Vec<_>>())
         });
-        Ok(gather(query, searched))
+        let mut found = gather(query, searched);
+        found.stopped_at = found.stopped_at.or(out_of_time_at.map(|time| time.max(found.covered.end())));
+        found.stopped_at.into_iter().for_each(|time| found.holes.remove(time..CaptureTime::MAX));
+        Ok(found)
     }
 
     fn search(&self, name: FileName, wanted: &Wanted) -> Result<Searched, FileError> {
@@ -110,7 +146,7 @@ impl Reader {
         }
         for listed in file.table()? {
             if shards.as_ref().is_none_or(|shards| shards.contains(&listed.shard)) {
-                match file.slice(&listed).and_then(|slice| wanted.part_of(&slice)) {
+                match file.slice(&listed).and_then(|slice| wanted.part_of(&slice, &(head.from..head.to))) {
                     Ok(part) => searched.batch.slices.extend(Some(part).filter(|part| part.packets > 0)),
                     Err(_) => searched.is_whole = false,
                 }
@@ -146,8 +182,8 @@ fn gather(query: &Query, searched: impl Iterator<Item = Searched>) -> Found {
     found
 }
 
-impl Wanted {
-    fn new(query: &Query, sharding: &Sharding) -> Wanted {
+impl<'a> Wanted<'a> {
+    fn new(query: &Query, filter: &'a Filter, sharding: &Sharding) -> Wanted<'a> {
         let names_of = |network: &IpNet| {
             let longest = network.max_prefix_len().min(Name::V6_PREFIX);
             let network = IpNet::new(network.addr(), network.prefix_len().min(longest)).ok()?;
@@ -156,8 +192,8 @@ impl Wanted {
             Some(Vec::from_iter(subnets?.map(|subnet| Name::of(subnet.addr()))))
         };
         Wanted {
-            keys: query.keys.iter().copied().collect(),
-            key_shards: query.keys.iter().map(|key| sharding.shard_of(key)).collect(),
+            filter,
+            keys: query.keys.iter().map(|key| (*key, sharding.shard_of(key))).collect(),
             networks: query.networks.clone(),
             names: query
                 .networks
@@ -168,22 +204,28 @@ impl Wanted {
         }
     }
 
+    fn key_shards(&self, time: Range<CaptureTime>) -> impl Iterator<Item = u16> {
+        self.keys.iter().filter(move |(key, _)| (self.filter)(key, &time)).map(|(_, &shard)| shard)
+    }
+
     /// `None` if any shard may have a match.
     fn shards_in(&self, file: &BatchFile) -> Option<BTreeSet<u16>> {
-        let mut shards = self.key_shards.clone();
+        let mut shards = BTreeSet::from_iter(self.key_shards(file.head.from..file.head.to));
         for &name in self.names.as_ref()? {
             shards.extend(file.shards_with(name)?);
         }
         Some(shards)
     }
 
-    fn part_of(&self, slice: &Slice) -> Result<Slice, FileError> {
+    fn part_of(&self, slice: &Slice, time: &Range<CaptureTime>) -> Result<Slice, FileError> {
         let has_end = |key: &FlowKey, side| {
             let (address, _) = key.address_and_port(side);
             self.networks.iter().any(|network| network.contains(&address))
         };
-        let is_wanted =
-            |key: &FlowKey| has_end(key, Side::Low) || has_end(key, Side::High) || self.keys.contains(key);
+        let is_wanted = |key: &FlowKey| {
+            (has_end(key, Side::Low) || has_end(key, Side::High) || self.keys.contains_key(key))
+                && (self.filter)(key, time)
+        };
         let bytes = select([&slice.bytes[..]], is_wanted)?;
         Ok(Slice { shard: slice.shard, packets: check(&bytes)?, bytes })
     }

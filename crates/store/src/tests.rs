@@ -134,6 +134,20 @@ fn whatever_byte_is_damaged_or_cut_off_a_search_is_right_or_names_a_hole() {
 }
 
 #[test]
+fn a_filter_narrows_the_connections_and_their_times_and_a_search_stops_when_its_time_is_up() {
+    let (dir, wanted) = (tempfile::tempdir().unwrap(), key("10.0.0.7", 2));
+    (0..10).for_each(|second| drop(write(dir.path(), 1, head(second), &slices(second))));
+    let reader = Reader::new(dir.path(), "a.b", sharding());
+    let found = reader.find_where(&query(&["10.0.0.7/32"]), &|key, _| *key == wanted, || true).unwrap();
+    assert_eq!((keys(&found), seconds(&found.covered)), (vec![wanted; 10], vec![[0, 10]]));
+    let by_key = Query { keys: vec![wanted], ..query(&[]) };
+    let found = reader.find_where(&by_key, &|_, time| time.start == at(3), || true).unwrap();
+    assert_eq!((keys(&found), seconds(&found.covered)), (vec![wanted], vec![[3, 4]]));
+    let found = reader.find_where(&query(&["0.0.0.0/0"]), &|key, _| *key == wanted, || false).unwrap();
+    assert_eq!((keys(&found).len(), seconds(&found.holes), found.stopped_at), (4, vec![], Some(at(4))));
+}
+
+#[test]
 fn another_clusters_packets_are_not_shown() {
     let dir = tempfile::tempdir().unwrap();
     write(dir.path(), 1, head(2), &slices(2));

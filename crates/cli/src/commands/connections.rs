@@ -32,7 +32,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .with_shards(ShardFinder::new(&config)?)
             .ask(&args.filter, limit)
             .await?;
-    let mut rows = args.listing.start(RowKind { is_joined: true, is_held: true })?;
+    let mut rows =
+        args.listing.start(RowKind { is_joined: true, is_held: true })?.with_verdicts(Some(&config));
     if limit > 0 {
         doubts.extend(pieces.join(&sink, &args.filter, |found| rows.print_joined(found)).await);
     }

@@ -8,7 +8,8 @@ use anstream::println;
 use anyhow::Context;
 use crosstap_config::Config;
 use crosstap_connections::Surveyor;
-use crosstap_console::{Console, HeaderName, LoginProxy, OpenSource, Options, StatusSource};
+use crosstap_console::{Console, HeaderName, LoginProxy, OpenSource, Options, PacketSource, StatusSource};
+use crosstap_evidence::Fetcher;
 use crosstap_net::{AdminClient, Identity};
 use crosstap_sink::Sink;
 
@@ -42,6 +43,11 @@ pub struct Args {
     /// Search exported connections in this clickhouse://HOST/DATABASE/TABLE, and not in the sink
     #[arg(long, value_name = "TABLE")]
     search: Option<String>,
+    // Shows a connection's verdict and ladder. Off, since users then get subscribers' headers. Give it if they may.
+    // See journal/showing-the-packets.md.
+    /// Let users see and download a connection's packets, where taps keep them
+    #[arg(long, requires_all = ["config", "user_header"], conflicts_with = "pseudonym_key")]
+    show_packets: bool,
     #[command(flatten)]
     pseudonyms: PseudonymArgs,
 }
@@ -70,6 +76,7 @@ pub async fn run(args: Args, log_format: LogFormat) -> anyhow::Result<()> {
         search: args.pseudonyms.search(args.search.as_deref())?,
         listen: args.listen,
         status: client.clone().map(status_source),
+        packets: client.clone().filter(|_| args.show_packets).map(packet_source),
         open: client.map(open_source),
     })
     .await?;
@@ -95,6 +102,7 @@ pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
         proxy: None,
         status,
         open,
+        packets: None,
     };
     let console = runtime.block_on(Console::bind(options))?;
     let url = console.url().to_owned();
@@ -117,5 +125,15 @@ fn open_source(client: AdminClient) -> OpenSource {
     Box::new(move |filter, rows| {
         let surveyor = surveyor.clone();
         Box::pin(async move { surveyor.ask(&filter, rows).await })
+    })
+}
+
+fn packet_source(client: AdminClient) -> PacketSource {
+    /// From each tap. The file and the ladder are made in memory.
+    const MOST_PACKETS: u64 = 200_000;
+    let fetcher = Arc::new(Fetcher::new(client));
+    Box::new(move |selection, user| {
+        let fetcher = fetcher.clone();
+        Box::pin(async move { fetcher.fetch(selection, Some(user), MOST_PACKETS).await })
     })
 }

@@ -11,6 +11,7 @@ pub mod demo;
 pub mod generate;
 pub mod init;
 pub mod node;
+pub mod packets;
 pub mod records;
 pub mod replay;
 pub mod report;

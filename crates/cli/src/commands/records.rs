@@ -43,7 +43,8 @@ pub struct Args {
     margin: Option<Duration>,
     // Spares a look-up of one connection the notes on other shards' pauses. Off, since it needs the cluster's
     // credentials. Give it when a connection is not found. The gain was not measured. See journal/overload.md.
-    /// With two --endpoint, tell only of the pauses of that connection's shard in this cluster
+    /// The cluster whose taps --explain asks for packets. With two --endpoint, tell only of the pauses of that
+    /// connection's shard
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -65,8 +66,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         None => Searched::Sink(Sink::open_for_reading(&args.sink).await?),
     };
     args.filter.check()?;
-    let shard = match &args.config {
-        Some(path) => ShardFinder::new(&Config::load(path)?)?.shard_of(&args.filter),
+    let config = args.config.as_deref().map(Config::load).transpose()?;
+    let shard = match &config {
+        Some(config) => ShardFinder::new(config)?.shard_of(&args.filter),
         None => None,
     };
     let store: &dyn RecordStore = match &place {
@@ -74,7 +76,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Searched::Table(table) => &**table,
     };
     let verdict = store.verdict(args.filter.clone(), args.joined).await?;
-    let mut rows = args.listing.start(RowKind { is_joined: args.joined, is_held: false })?;
+    let rows = args.listing.start(RowKind { is_joined: args.joined, is_held: false })?;
+    let mut rows = rows.with_verdicts(config.as_ref().filter(|_| !args.pseudonyms.has_key()));
     let limit = args.listing.limit();
     let mut problems = if limit == 0 {
         Vec::new()

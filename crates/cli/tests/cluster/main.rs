@@ -28,6 +28,7 @@ mod monitoring;
 mod moved_sink;
 mod names;
 mod packaging;
+mod packets;
 mod privacy;
 mod progress;
 mod refeeds;

@@ -64,6 +64,7 @@ async fn it_refuses_to_start_exposed() {
             proxy: None,
             status: None,
             open: None,
+            packets: None,
         })
         .await
     };

@@ -47,6 +47,7 @@ impl Server {
             proxy: None,
             status,
             open,
+            packets: None,
         })
         .await
         .unwrap();

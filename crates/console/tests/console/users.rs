@@ -31,6 +31,7 @@ async fn only_the_proxy_can_name_a_user_and_each_look_up_is_logged() {
         proxy: Some(LoginProxy::new(HeaderName::from_static("x-user"), Box::new(log_at_once.clone()))),
         status: None,
         open: None,
+        packets: None,
     };
     assert!(matches!(Console::bind(options(None)).await, Err(ConsoleError::UnprovenProxy)));
     let console = Console::bind(options(Some(PASSWORD))).await.unwrap();

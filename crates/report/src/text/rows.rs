@@ -43,7 +43,7 @@ fn serialize_time<S: Serializer>(time: &CaptureTime, serializer: S) -> Result<S:
 }
 
 impl Value {
-    pub(crate) fn for_table(&self) -> String {
+    pub fn for_table(&self) -> String {
         let mut text = Vec::new();
         LineWriter::start(TextFormat::Table, &mut text, &mut Vec::new()).value(self);
         String::from_utf8_lossy(&text).into_owned()
