@@ -364,7 +364,12 @@ impl Census {
         let within = |span: Micros| activity.connections().filter(move |&(last, _)| last >= since(span));
         // A busy source has enough among its first few places.
         let in_pause = within(PAUSE).take(2 * FEW).count();
-        let has_open = within(PAUSE).any(|(_, is_closed)| !is_closed);
+        // Many a SYN goes unanswered, so it takes several to be in flight.
+        let open = activity
+            .connections()
+            .zip(activity.starts())
+            .filter(|&((last, is_closed), _)| last >= since(PAUSE) && !is_closed);
+        let has_open = open.enumerate().any(|(earlier, ((last, _), syn))| last > syn || earlier + 1 >= FEW);
         Census {
             last_packet,
             is_crowd: in_pause >= FEW || within(SECOND).count() >= CROWD,

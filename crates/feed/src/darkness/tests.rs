@@ -184,6 +184,16 @@ fn a_tap_whose_connections_have_all_ended_is_quiet() {
 }
 
 #[test]
+fn a_few_unanswered_syns_keep_no_traffic_in_flight_and_a_flood_of_them_does() {
+    for (syns, dark_since) in [(2, None), (FEW as u16, Some(5001))] {
+        let mut tap = Tap::after_traffic_of(8);
+        (0..8).for_each(|port| tap.frame(5000, Some((port, Flags::FIN))));
+        (100..100 + syns).for_each(|port| tap.frame(5001, Some((port, Flags::SYN))));
+        assert_eq!(tap.at(60_000), (60_000, dark_since));
+    }
+}
+
+#[test]
 fn a_lasting_stream_of_short_connections_is_busy_though_none_is_open() {
     let mut tap = Tap::after_traffic_of(8);
     short_connections(&mut tap, 5010..25_000);
