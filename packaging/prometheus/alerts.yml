@@ -303,6 +303,16 @@ groups:
           summary: Link {{ $labels.link }} lost {{ humanizePercentage $value }} of its segments in a minute.
           console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=links&link={{ urlquery $labels.link }}&range=15m'
 
+      - alert: CrosstapNatDropsSyns
+        expr: >
+          crosstap_traffic_link_dropped_syns / crosstap_traffic_link_syns > 0.015 + 3 * sqrt(0.015 / crosstap_traffic_link_syns)
+          and crosstap_traffic_link_dropped_syns >= 20
+          and on (job, instance) crosstap:traffic_fresh
+        labels: {severity: warning}
+        annotations:
+          summary: The NAT on {{ $labels.link }} dropped {{ humanizePercentage $value }} of its SYNs in a minute. It may be out of ports.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=links&link={{ urlquery $labels.link }}&range=15m'
+
       - alert: CrosstapLinkDead
         expr: crosstap_traffic_link_dead == 1 and on (job, instance) crosstap:traffic_fresh
         labels: {severity: critical}

@@ -42,6 +42,25 @@ tests:
               console: http://c:8470/?view=links&link=a%3Eb&range=15m
       - {alertname: CrosstapLinkDead, eval_time: 3m}
 
+  - name: a NAT that drops 5% of its SYNs fires, and one that drops 1% does not
+    interval: 1m
+    input_series:
+      - series: 'crosstap_traffic_minute_end_seconds{job="crosstap-console", instance="c:8470"}'
+        values: -40+60x20
+      - series: 'crosstap_traffic_link_syns{job="crosstap-console", instance="c:8470", link="a>b"}'
+        values: 3000x3
+      - series: 'crosstap_traffic_link_dropped_syns{job="crosstap-console", instance="c:8470", link="a>b"}'
+        values: 30 150
+    alert_rule_test:
+      - {alertname: CrosstapNatDropsSyns, eval_time: 45s}
+      - alertname: CrosstapNatDropsSyns
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: crosstap-console, instance: "c:8470", link: a>b}
+            exp_annotations:
+              summary: The NAT on a>b dropped 5% of its SYNs in a minute. It may be out of ports.
+              console: http://c:8470/?view=links&link=a%3Eb&range=15m
+
   - name: more customers are quiet, and a flood fires
     interval: 1m
     input_series:

@@ -42,7 +42,7 @@ const OF_PLACES: [Metric; 16] = [
     ("asymmetric_ratio", "asymmetric_pct", 100.0, "The share of those that are asymmetric"),
 ];
 
-const OF_LINKS: [Metric; 7] = [
+const OF_LINKS: [Metric; 10] = [
     ("link_whole", "whole", 1.0, "0 if some of the minute's traffic is missing, so that counts are too low"),
     ("link_segments", "segments", 1.0, "Segments with data or a FIN that entered the link in the minute"),
     ("link_lost_segments", "lost_between_taps", 1.0, "Segments that were lost on it"),
@@ -50,6 +50,14 @@ const OF_LINKS: [Metric; 7] = [
     ("link_dead", "dead", 1.0, "Whether it dropped everything at some time in the minute"),
     ("link_delay_seconds", "delay_mean_us", 1e6, "The mean time from tap to tap, with their clocks' offset"),
     ("link_rtt_mean_seconds", "rtt_mean_us", 1e6, "The mean round trip of the connections that crossed it"),
+    ("link_syns", "syns", 1.0, "Subscribers' SYNs that entered a NAT in the minute"),
+    ("link_dropped_syns", "dropped_syns", 1.0, "Those of them that it dropped"),
+    (
+        "link_paired_ratio",
+        "paired_pct",
+        100.0,
+        "The share of a NAT's sampled connections that have both legs",
+    ),
 ];
 
 type ScrapeResult = Result<String, String>;

@@ -1,11 +1,11 @@
 //! The names that users see in place of numbers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::OnceLock;
 
 use crosstap_packet::TapId;
-use crosstap_record::{NatId, NatLeg, Record, Taps};
+use crosstap_record::{Nat, NatId, NatLeg, Record, Taps};
 use crosstap_timing::SignedMicros;
 
 use crate::PrefixGroups;
@@ -23,6 +23,8 @@ pub struct Labels {
     name_ids: Vec<NameIds>,
     /// The declared NATs, and then those that were found in files.
     nats: NameTable,
+    /// For each declared NAT.
+    nat_labels: Vec<NatLabel>,
     clock_corrections: BTreeMap<NameId, SignedMicros>,
     /// Each tap's place in the order of the names.
     ranks: OnceLock<Vec<u16>>,
@@ -34,6 +36,20 @@ struct TapLabel {
     site: String,
     /// The NATs that have it among their inside taps.
     inside_of: Vec<NatId>,
+}
+
+/// How a NAT stands to the rows of the summaries.
+#[derive(Clone, Debug)]
+pub(crate) struct NatLabel {
+    pub name: NameId,
+    /// Its inside and its outside taps, as far as they are known.
+    pub taps: [Vec<TapId>; 2],
+    /// The sites that have taps on both its sides.
+    pub sites: Vec<NameId>,
+    /// The groups that hold any of its inside addresses.
+    pub inside_groups: Vec<NameId>,
+    /// The autonomous systems that hold addresses of both its sides.
+    pub systems: Vec<u32>,
 }
 
 /// The ids of a tap's name and of its site's.
@@ -54,7 +70,31 @@ impl Labels {
             labels.nats.id(&nat.name);
         }
         taps.into_iter().for_each(|(name, site)| labels.add(name, site));
+        labels.nat_labels =
+            labels.groups.clone().nats().declared().iter().map(|nat| labels.label_nat(nat)).collect();
         labels
+    }
+
+    fn label_nat(&mut self, nat: &Nat) -> NatLabel {
+        let taps = [&nat.inside_taps, &nat.outside_taps]
+            .map(|names| Vec::from_iter(names.iter().filter_map(|name| self.tap_id(name))));
+        let shared = |[inside, outside]: [BTreeSet<u32>; 2]| inside.intersection(&outside).copied().collect();
+        let systems = |prefixes| self.groups.systems().map(|all| all.within(prefixes)).unwrap_or_default();
+        NatLabel {
+            sites: shared(
+                taps.each_ref().map(|taps| taps.iter().map(|&tap| self.name_ids(tap).site).collect()),
+            ),
+            inside_groups: Vec::from_iter(self.groups.within(&nat.inside)),
+            systems: shared([systems(&nat.inside), systems(&nat.pool)]),
+            name: self.names.id(&nat.name),
+            taps,
+        }
+    }
+
+    /// The NAT must be declared.
+    #[inline]
+    pub(crate) fn nat(&self, nat: NatId) -> &NatLabel {
+        &self.nat_labels[usize::from(nat)]
     }
 
     fn add(&mut self, name: String, site: String) {
@@ -119,7 +159,7 @@ impl Labels {
     /// Whether any NAT is declared.
     #[inline]
     pub fn has_nats(&self) -> bool {
-        !self.groups.nats().declared().is_empty()
+        !self.nat_labels.is_empty()
     }
 
     /// Which leg of a declared NAT the record is, if any.

@@ -10,6 +10,8 @@ use crate::{Direction, Handshake, Inferred, PartialScope, Path, Record};
 /// What is added to one minute's sums. Its traffic is signed, since later packets can revise a cause of loss.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Booking<'a> {
+    /// The connection so far.
+    pub record: &'a Record,
     /// A time in the minute.
     pub time: CaptureTime,
     /// For a count that is replaced after [`Booking::REVISED_IN_PLACE`], a time in the minute whose summary holds that.
@@ -52,6 +54,7 @@ impl<'a> Booking<'a> {
     #[inline(always)]
     pub fn blank(record: &'a Record) -> Booking<'a> {
         Booking {
+            record,
             time: record.last_seen,
             revised_at: None,
             client: record.client,
@@ -196,6 +199,10 @@ pub struct Traffic {
     pub merged_segments: i64,
     /// The packets of established directions whose retransmissions are null.
     pub unjudged_packets: i64,
+    /// At most so many of a booking's packets have data or a FIN.
+    pub segments: u32,
+    /// The client's SYNs among a booking's retransmissions.
+    pub syn_repeats: u16,
 }
 
 impl Traffic {
@@ -220,11 +227,14 @@ impl Traffic {
     pub const PACKETS: usize = 0;
     pub const BYTES: usize = 1;
     pub const RETRANSMISSIONS: usize = 2;
+    pub const GAP_BYTES: usize = 6;
+    pub const LOST_BEFORE_TAP: usize = 7;
     pub const LOST_BETWEEN_TAPS: usize = 8;
+    pub const LOST_AFTER_TAP: usize = 9;
     pub const HANDSHAKE_PACKETS: usize = 10;
     pub const HANDSHAKE_RETRIES: usize = 11;
     /// Why bytes that a tap had seen were sent again: lost between taps, lost after them, or not at all.
-    pub const CAUSES: [usize; 3] = [Traffic::LOST_BETWEEN_TAPS, 9, 3];
+    pub const CAUSES: [usize; 3] = [Traffic::LOST_BETWEEN_TAPS, Traffic::LOST_AFTER_TAP, 3];
 
     /// Client to server, then server to client.
     #[inline(always)]
@@ -255,7 +265,7 @@ impl Traffic {
         let counts: [i64; _] = std::array::from_fn(|index| columns[index].unwrap_or(0));
         let is_judged = is_attempt || direction.retransmissions.is_some();
         let unjudged_packets = if is_judged { 0 } else { counts[Traffic::PACKETS] };
-        Traffic { counts, known, merged_segments: 0, unjudged_packets }
+        Traffic { counts, known, unjudged_packets, ..Traffic::default() }
     }
 
     /// What changes when a handshake succeeds whose earlier pieces had so many packets and retries.
@@ -270,7 +280,7 @@ impl Traffic {
         for (column, change) in changes {
             (traffic.counts[column], traffic.known) = (change, traffic.known | 1 << column);
         }
-        traffic
+        Traffic { syn_repeats: retries.try_into().unwrap_or(u16::MAX), ..traffic }
     }
 
     #[inline]

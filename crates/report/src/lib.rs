@@ -18,6 +18,7 @@ mod measures;
 mod missing;
 mod moves;
 mod names;
+mod nats;
 mod neighbours;
 mod notes;
 mod pauses;

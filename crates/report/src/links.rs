@@ -29,11 +29,16 @@ impl<'a> View<'a> {
     /// The links that pass the filters. Other pairs of taps are in the table only for their clocks.
     pub fn links(self) -> impl Iterator<Item = &'a (RowKey, LinkStats)> {
         self.summary.tables.links.rows().iter().filter(move |&&(key @ (up, down), ref link)| {
-            (self.link_packets(key, link) != Some(0) || may_have_lost(link))
+            (self.link_packets(key, link) != Some(0) || may_have_lost(link) || self.may_have_dropped(key))
                 && !self.false_links.contains(key)
                 && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
                 && self.query.link.as_ref().is_none_or(|name| *name == self.link_name(key))
         })
+    }
+
+    /// Whether it is a NAT that may have dropped anything.
+    fn may_have_dropped(self, key: RowKey) -> bool {
+        self.nats.between(self.names(key)).any(|nat| nat.dropped_syns != Some(0) || nat.lost.is_none())
     }
 
     fn link_packets(self, key: RowKey, link: &LinkStats) -> Option<u64> {
@@ -93,9 +98,12 @@ impl<'a> View<'a> {
     /// nothing, unless one was asked for by name.
     pub fn link_rows(self) -> Vec<Cells> {
         let lists_all = self.query.link.is_some() || self.kind != ReportKind::Loss;
-        let listed = self
-            .links()
-            .filter(|(key, link)| lists_all || may_have_lost(link) || self.false_links.strays(*key).lost > 0);
+        let listed = self.links().filter(|(key, link)| {
+            lists_all
+                || may_have_lost(link)
+                || self.may_have_dropped(*key)
+                || self.false_links.strays(*key).lost > 0
+        });
         let mut links: BTreeMap<_, _> = listed.map(|row| (self.names(row.0), Some(row))).collect();
         for dead in self.dead_links.iter().filter(|_| self.kind.has_loss()) {
             let ends = [Some(&*dead.up), Some(&*dead.down)];
@@ -158,9 +166,18 @@ impl<'a> View<'a> {
         let lost = lost
             .filter(|_| !link.is_some_and(|link| is_much(link.left_out_packets.get(), link.packets.get())));
         let known_loss = |value| if knows_loss { known(value) } else { Value::Null };
+        let has_lossy_nat =
+            row.is_some_and(|(key, _)| self.nats.between(self.names(*key)).any(|nat| nat.lost != Some(0)));
         let losses = vec![
             ("lost_between_taps", known_loss(|link| Some(link.lost.0))),
-            ("directions", known_loss(|link| Some(link.lossy_directions.0.max(0)))),
+            (
+                "directions",
+                if has_lossy_nat {
+                    Value::Null
+                } else {
+                    known_loss(|link| Some(link.lossy_directions.0.max(0)))
+                },
+            ),
             packets_cell,
             ("lost_pct", percent(lost, segments.unwrap_or(0))),
         ];
@@ -171,7 +188,11 @@ impl<'a> View<'a> {
         let maybe_lost = link.doubts.maybe_lost.get().saturating_add(self.false_links.strays(key).lost);
         let is_misplaced = is_sampled(link) && link.lost.get() > 0;
         let doubted = self.shifted_by_mirrors(key, link).into_iter().fold(maybe_lost, u64::saturating_add);
-        !is_misplaced && !is_much(doubted, link.lost.get())
+        !is_misplaced && !is_much(doubted, link.lost.get()) && self.knows_nats_loss(key)
+    }
+
+    fn knows_nats_loss(self, key: RowKey) -> bool {
+        self.nats.between(self.names(key)).all(|nat| nat.lost.is_some())
     }
 
     /// About how much loss the mirrors at a link's ends have moved onto it, and off it to the link before.

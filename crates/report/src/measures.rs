@@ -205,7 +205,7 @@ impl PathCounts {
         let partial_others = other_taps(aggregate).saturating_sub(one_way.get() + no_reply.get());
         PathCounts {
             asymmetric: paths(Path::Asymmetric),
-            unsure_asymmetric: aggregate.unsure.asymmetric.get(),
+            unsure_asymmetric: aggregate.unsure.asymmetric.get() + aggregate.twice_asymmetric(),
             answered: answered(aggregate),
             open_others: open(Path::Symmetric, partial_others + aggregate.may_be_two_way.get()).min(others),
             open_one_way,
@@ -217,13 +217,13 @@ impl PathCounts {
 
     /// The least and the most that the share can be.
     fn bounds(&self, aggregate: &Aggregate, hidden: Hidden) -> [Value; 2] {
-        let (Unsure { asymmetric, others, unanswered }, cut) =
+        let (Unsure { others, unanswered, .. }, cut) =
             (aggregate.unsure, if let Hidden::Cut(connections) = hidden { connections } else { 0 });
         // These are not in `answered`, and may all have been answered, by any route.
         let further = aggregate.left_out.get() + self.open_no_reply + self.open_attempts + cut;
         let all = self.answered + further;
         let least = match hidden {
-            Hidden::Nothing | Hidden::Cut(_) => self.asymmetric.saturating_sub(asymmetric.get()),
+            Hidden::Nothing | Hidden::Cut(_) => self.asymmetric.saturating_sub(self.unsure_asymmetric),
             Hidden::AtOneTap | Hidden::Anything => 0,
         };
         let most = match hidden {

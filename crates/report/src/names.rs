@@ -69,7 +69,11 @@ async fn check(sink: &Sink, time: TimeRange, taps: &[&str], site: Option<&str>) 
 }
 
 fn taps_of<'a>(taps: &[&'a Option<String>], link: &'a Option<String>) -> Vec<&'a str> {
-    let ends = link.iter().filter_map(|link| link.split_once('>')).flat_map(<[_; 2]>::from);
+    let ends = link
+        .iter()
+        .filter_map(|link| link.split_once('>'))
+        .flat_map(<[_; 2]>::from)
+        .flat_map(|end| end.split('+'));
     taps.iter().filter_map(|tap| tap.as_deref()).chain(ends).collect()
 }
 

@@ -22,6 +22,7 @@ use crate::load::{Amendments, SMALLEST};
 use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
 use crate::moves::SiteMoves;
+use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
 use crate::notes::Doubts;
 use crate::time::now;
@@ -54,9 +55,19 @@ pub async fn report_with_open(
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
-    let false_links = &FalseLinks::default();
-    let blank =
-        View { summary, kind, by, scope, query, missing, false_links, dead_links: &[], doubted_links: &[] };
+    let (false_links, nats) = (&FalseLinks::default(), &Nats::default());
+    let blank = View {
+        summary,
+        kind,
+        by,
+        scope,
+        query,
+        missing,
+        false_links,
+        nats,
+        dead_links: &[],
+        doubted_links: &[],
+    };
     let earlier = Earlier::of(query, by)?;
     let mut table = match query.ranked_connections() {
         Some(filter) => {
@@ -200,16 +211,19 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         .collect();
     let [dead_links, doubted_links] = &finder.finish(query);
     let false_links = &FalseLinks::of(&all);
-    let view = View { summary: &all, missing: &missing, false_links, dead_links, doubted_links, ..blank };
+    let nats = &Nats::settle(&mut all);
+    let view =
+        View { summary: &all, missing: &missing, false_links, nats, dead_links, doubted_links, ..blank };
     let nothing = Aggregate::default();
     let unfollowed = match kind {
         ReportKind::Handshakes => unfollowed_minutes(sink, &range, doubts.abandoned()).await?,
         _ => Vec::new(),
     };
+    let mut nat_notes = view.nat_notes();
     let (mut header, mut rows) = match (kind, by, time_rows) {
         (ReportKind::Gaps, ..) => (MissingTaps::blank_row(), missing.rows(query)),
         (ReportKind::Taps, ..) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
-        (.., Some(time_rows)) => time_rows.finish(view, &unfollowed),
+        (.., Some(time_rows)) => time_rows.finish(view, &unfollowed, &mut nat_notes),
         _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
         (_, By::Server, _) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
         (_, By::Prefix, _) => view.victim_rows(prefixes),
@@ -223,7 +237,10 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         rows.iter_mut().for_each(forget_rates);
     }
     if unit.is_none() && kind != ReportKind::Gaps {
-        rows.iter_mut().chain([&mut header]).for_each(|row| row.push(pauses::sampled_cell(sample)));
+        rows.iter_mut().chain([&mut header]).for_each(|row| {
+            row.push(pauses::sampled_cell(sample));
+            row.extend(view.nat_cells(row));
+        });
     }
     let unfollowed = (!unfollowed.is_empty()).then(|| UNFOLLOWED.to_owned());
     // More may have expired during the reading.
@@ -236,6 +253,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
             view.dead_link_notes(),
             Vec::from_iter(view.unordered_taps_note().filter(|_| is_of_links)),
             doubts.notes(view, is_of_links),
+            Vec::from_iter(nat_notes),
             pauses::report_notes(&paused, sample),
             earlier_doubt.into_iter().chain(unfollowed).chain(unrevised).chain(expiry).collect(),
         ]

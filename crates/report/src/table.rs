@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use crosstap_export::Problem;
 
+use crate::nats::NAT_COLUMNS;
 use crate::pauses::SAMPLED_COLUMN;
 use crate::text::{RowPrinter, TextFormat, Value};
 
@@ -23,7 +24,7 @@ const KEY_COLUMNS: [&str; 11] = [
     "prefix",
 ];
 /// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are times. It has the
-/// sampled share only if a shard was paused.
+/// sampled share only if a shard was paused, and the columns of NATs only if they have a value.
 const NOTED_COLUMNS: [&str; 3] = ["missing_from", "missing_to", "retired_taps"];
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
@@ -44,6 +45,7 @@ impl ReportTable {
             NOTED_COLUMNS.contains(&name)
                 || (name == SAMPLED_COLUMN
                     && !self.rows.iter().any(|row| matches!(row[at], Value::Decimal(..100.0))))
+                || (NAT_COLUMNS.contains(&name) && self.rows.iter().all(|row| row[at] == Value::Null))
                 || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
         };
         let shown = Vec::from_iter(

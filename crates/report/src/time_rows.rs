@@ -1,5 +1,6 @@
 //! Rows that each stand for a minute, an hour, a day or a week.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crosstap_export::layout::{DAY_MINUTES, minute_start};
@@ -9,6 +10,7 @@ use crate::By;
 use crate::load::LoadedMinutes;
 use crate::measures::{Cells, forget_rates};
 use crate::missing::MissingTaps;
+use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
 use crate::pauses::sampled_cell;
 use crate::text::Value;
@@ -69,6 +71,7 @@ struct TimeRow {
     last: Cells,
     /// The row has traffic that passes the filters, or what is missing leaves that open.
     is_shown: bool,
+    nat_notes: BTreeSet<String>,
 }
 
 impl<'a> TimeRows<'a> {
@@ -92,8 +95,13 @@ impl<'a> TimeRows<'a> {
     }
 
     /// A blank row, and the rows that are shown. `view` has the whole range's dead links and missing taps.
-    /// The `unfollowed` minutes have no rates.
-    pub fn finish(self, view: View, unfollowed: &[Range<u64>]) -> (Cells, Vec<Cells>) {
+    /// The `unfollowed` minutes have no rates. `nat_notes` gains the rows' own.
+    pub fn finish(
+        self,
+        view: View,
+        unfollowed: &[Range<u64>],
+        nat_notes: &mut BTreeSet<String>,
+    ) -> (Cells, Vec<Cells>) {
         let TimeRows { unit, blank, open, rows } = self;
         let rows = rows.into_iter().chain(open.map(|open| open.close(blank))).map(|mut row| {
             if unfollowed
@@ -102,6 +110,7 @@ impl<'a> TimeRows<'a> {
             {
                 [&mut row.measures, &mut row.last].into_iter().for_each(forget_rates);
             }
+            nat_notes.append(&mut row.nat_notes);
             row.finish(unit, view)
         });
         let shown = rows.filter_map(|(cells, is_shown)| is_shown.then_some(cells));
@@ -111,9 +120,10 @@ impl<'a> TimeRows<'a> {
 
 impl OpenRow {
     fn close(self, blank: View) -> TimeRow {
-        let OpenRow { minutes, sums, sample, missing } = self;
+        let OpenRow { minutes, mut sums, sample, missing } = self;
         let false_links = &FalseLinks::of(&sums);
-        let view = View { summary: &sums, false_links, missing: &missing, ..blank };
+        let nats = &Nats::settle(&mut sums);
+        let view = View { summary: &sums, false_links, nats, missing: &missing, ..blank };
         let mut last = Cells::new();
         let (has_traffic, mut measures) = if view.query.link.is_some() {
             let link = view.links().next();
@@ -129,8 +139,9 @@ impl OpenRow {
             [&mut measures, &mut last].into_iter().for_each(forget_rates);
         }
         last.push(sampled_cell(sample));
+        last.extend(view.nat_cells(&Cells::new()));
         let is_shown = has_traffic || sums.is_abandoned || !sample.is_whole();
-        TimeRow { minutes, measures, last, is_shown }
+        TimeRow { minutes, measures, last, is_shown, nat_notes: view.nat_notes() }
     }
 }
 

@@ -17,6 +17,7 @@ use crate::measures::{
     measures,
 };
 use crate::missing::MissingTaps;
+use crate::nats::{Nats, forget_unpaired};
 use crate::neighbours::FalseLinks;
 use crate::report::{has_traffic, look_back};
 use crate::text::Value;
@@ -94,7 +95,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     let mut finder = DeadLinkFinder::at(now);
     let late = LateMinutes::read(sink, &(number..number + 1)).await?;
     let amendments = load::Amendments { late, ..Default::default() };
-    let (summary, before, found, ()) = futures::try_join!(
+    let (mut summary, before, found, ()) = futures::try_join!(
         amendments.read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
         load::latest_before(sink, number, SMALLEST),
         inspect(sink, looked_back.start..number + 1, FileKind::Summaries),
@@ -117,8 +118,19 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     });
     let (kind, by, scope) = (ReportKind::Loss, By::Link, Scope::Total);
     let false_links = &FalseLinks::of(&summary);
-    let view =
-        View { summary: &summary, false_links, kind, by, scope, query, missing, dead_links, doubted_links };
+    let nats = &Nats::settle(&mut summary);
+    let view = View {
+        summary: &summary,
+        false_links,
+        nats,
+        kind,
+        by,
+        scope,
+        query,
+        missing,
+        dead_links,
+        doubted_links,
+    };
 
     let (mut places, mut omitted) = (Vec::new(), Vec::new());
     for (by, scope, most) in PLACES {
@@ -200,7 +212,9 @@ impl FinishedMinute {
                 cells.extend(measures(kind, &established, has_retired));
             }
         }
-        let is_whole = view.hidden(key) == Hidden::Nothing && !leaves_out_much(all);
+        forget_unpaired(&mut cells, all);
+        let is_whole =
+            view.hidden(key) == Hidden::Nothing && !leaves_out_much(all) && all.unpaired().is_none();
         TrafficRow::new(labels, cells, is_whole, self)
     }
 
@@ -219,13 +233,27 @@ impl FinishedMinute {
             let mut cells = view.link_measures(row);
             cells.extend(view.last_link_cells(row));
             cells.extend(View { kind: ReportKind::Rtt, ..view }.link_measures(row));
+            // A NAT is meant to drop the SYNs that come from outside.
+            if view.nats.between(own).all(|nat| nat.is_outbound) {
+                cells.extend(view.nats.link_cells(own));
+                cells.extend(
+                    view.nats
+                        .between(own)
+                        .map(|nat| nat.syns)
+                        .reduce(u64::saturating_add)
+                        .map(|syns| ("syns", count(syns))),
+                );
+            }
             // Only a packet that crossed shows a link to be alive.
             let is_dead = is_among(view.dead_links, own);
             let has_crossed = row.is_some_and(|(_, link)| link.crossed_seconds != 0);
             if is_dead || (has_crossed && !is_among(view.doubted_links, own)) {
                 cells.push(("dead", Value::Flag(is_dead)));
             }
-            let is_whole = !view.missing.names_and_sites().any(|(tap, _)| own.contains(&Some(tap)));
+            let is_whole = !view
+                .missing
+                .names_and_sites()
+                .any(|(tap, _)| own.iter().flatten().any(|end| end.split('+').any(|own| own == tap)));
             let [up, down] = own.map(Option::unwrap_or_default);
             let labels =
                 vec![("link", format!("{up}>{down}")), ("upstream", up.into()), ("downstream", down.into())];

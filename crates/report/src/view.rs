@@ -11,6 +11,7 @@ use crate::measures::{
     Cells, Hidden, failed_handshakes, later_measures, measures, mirror_loss, percentiles, weight,
 };
 use crate::missing::MissingTaps;
+use crate::nats::{Nats, forget_unpaired};
 use crate::neighbours::FalseLinks;
 use crate::text::Value;
 use crate::{By, Query, ReportKind, clock_offsets};
@@ -35,6 +36,7 @@ pub struct View<'a> {
     pub doubted_links: &'a [DeadLink],
     /// Those of `summary`.
     pub false_links: &'a FalseLinks,
+    pub nats: &'a Nats,
 }
 
 impl<'a> View<'a> {
@@ -59,7 +61,15 @@ impl<'a> View<'a> {
     }
 
     pub fn is_wanted_tap(self, tap: NameId) -> bool {
-        self.passes(&self.query.tap, tap) && self.passes(&self.query.site, self.site_of(tap))
+        // The end of a NAT's link may be several taps.
+        let parts = self
+            .name(tap)
+            .into_iter()
+            .flat_map(|end| end.split('+'))
+            .filter_map(|tap| self.summary.names.find(tap));
+        parts
+            .chain([tap])
+            .any(|tap| self.passes(&self.query.tap, tap) && self.passes(&self.query.site, self.site_of(tap)))
     }
 
     /// The rows that pass the filters.
@@ -98,10 +108,13 @@ impl<'a> View<'a> {
     }
 
     pub fn percentile_cells(self, key: RowKey, aggregate: &Aggregate) -> Cells {
-        match self.kind == ReportKind::Rtt && !matches!(self.scope, Scope::Pair | Scope::System) {
-            true => percentiles(self.summary.tables.round_trips(self.scope, key), aggregate),
-            false => Vec::new(),
-        }
+        let mut cells =
+            match self.kind == ReportKind::Rtt && !matches!(self.scope, Scope::Pair | Scope::System) {
+                true => percentiles(self.summary.tables.round_trips(self.scope, key), aggregate),
+                false => Vec::new(),
+            };
+        forget_unpaired(&mut cells, aggregate);
+        cells
     }
 
     /// `links` are the lossy ones, worst first.
@@ -130,6 +143,7 @@ impl<'a> View<'a> {
             self.missing.has_retired(),
             self.hidden_or_paused((first, second)),
         ));
+        forget_unpaired(&mut cells, aggregate);
         cells
     }
 

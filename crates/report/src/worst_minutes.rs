@@ -15,11 +15,10 @@ pub struct WorstMinutes(HashMap<[String; 2], (u64, u64)>);
 impl WorstMinutes {
     /// Minutes come in order, and of equal ones the first counts.
     pub fn add(&mut self, minute: u64, summary: &Summary) {
-        for &((up, down), ref link) in summary.tables.links.rows().iter().filter(|row| row.1.lost.get() > 0) {
-            let ends = [up, down].map(|tap| summary.names.get(tap).unwrap_or_default().to_owned());
+        for (ends, lost) in summary.link_losses() {
             let worst = self.0.entry(ends).or_default();
-            if link.lost.get() > worst.1 {
-                *worst = (minute, link.lost.get());
+            if lost.cast_unsigned() > worst.1 {
+                *worst = (minute, lost.cast_unsigned());
             }
         }
     }

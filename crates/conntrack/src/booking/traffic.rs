@@ -12,7 +12,7 @@ use crate::table::entry::Tracked;
 #[inline(always)]
 pub(super) fn all<'a>(conn: &impl Tracked, record: &'a Record, scope: Option<PartialScope>) -> Booking<'a> {
     let mut booking = Booking { scope, counted: None, ..Booking::of(record) };
-    note_merged_frames(conn, &mut booking);
+    note_segments(conn, &mut booking, true);
     booking
 }
 
@@ -34,7 +34,7 @@ pub(super) fn since<'a>(
         rtt: if baseline.has_rtt { rtt_since(conn, baseline) } else { all.rtt },
         ..all
     };
-    note_merged_frames(conn, &mut booking);
+    note_segments(conn, &mut booking, earlier[0].counts[Traffic::HANDSHAKE_PACKETS] != 0);
     booking
 }
 
@@ -58,7 +58,7 @@ pub(super) fn take_retries(booking: &mut Booking) -> [Traffic; 2] {
         take(Traffic::RETRANSMISSIONS, retries);
         Traffic::CAUSES.into_iter().fold(retries, |rest, cause| rest.saturating_sub(take(cause, rest)));
         *traffic = traffic.since(&taken);
-        taken
+        Traffic { syn_repeats: std::mem::take(&mut traffic.syn_repeats), ..taken }
     })
 }
 
@@ -90,12 +90,17 @@ fn rtt_since(conn: &impl Tracked, baseline: &Baseline) -> RttTerms {
     }
 }
 
+/// Adds what the record does not say of the packets. `has_handshake` unless an earlier booking had it as established.
 #[inline(always)]
-fn note_merged_frames(conn: &impl Tracked, booking: &mut Booking) {
+fn note_segments(conn: &impl Tracked, booking: &mut Booking, has_handshake: bool) {
     let Some(connection) = conn.connection() else { return };
     let client = client_side(booking.client < booking.server);
     for (sender, traffic) in [client, client.other()].into_iter().zip(&mut booking.traffic) {
         traffic.note_merged_frames(connection.largest_segment_bytes(sender));
+        traffic.segments = connection.period_segments(sender);
+    }
+    if booking.traffic[0].counts[Traffic::RETRANSMISSIONS] > 0 && has_handshake {
+        booking.traffic[0].syn_repeats = connection.syn_repeats(client);
     }
 }
 

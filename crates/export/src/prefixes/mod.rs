@@ -7,12 +7,13 @@ mod systems;
 mod table;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
 pub use crosstap_record::parse_prefix;
 use icu_normalizer::ComposingNormalizerBorrowed;
+use ipnet::IpNet;
 
 pub use self::nats::Nats;
 use self::ranges::{AddressBlock, AddressMap};
@@ -109,6 +110,11 @@ impl PrefixGroups {
     #[inline]
     pub(crate) fn of_either(&self, ends: [IpAddr; 2]) -> impl Iterator<Item = u32> {
         self.groups.of_either(ends)
+    }
+
+    /// The indexes of the groups that hold any address of these prefixes.
+    pub(crate) fn within(&self, prefixes: &[IpNet]) -> BTreeSet<u32> {
+        self.groups.within(prefixes)
     }
 
     pub fn with_systems(self, systems: AutonomousSystems) -> PrefixGroups {

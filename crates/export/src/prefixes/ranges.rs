@@ -1,6 +1,7 @@
 //! Finds the smallest block of addresses that holds an address.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -46,6 +47,21 @@ impl AddressMap {
     pub fn get(&self, address: IpAddr) -> Option<u32> {
         let address = address.to_canonical();
         if address.is_ipv4() { &self.v4 } else { &self.v6 }.get(number(address))
+    }
+
+    /// All that the addresses of these prefixes map to.
+    pub fn within(&self, prefixes: &[IpNet]) -> BTreeSet<u32> {
+        let mut values = BTreeSet::new();
+        for prefix in prefixes {
+            let ranges = if prefix.addr().is_ipv4() { &self.v4 } else { &self.v6 };
+            let [first, last] = [prefix.network(), prefix.broadcast()].map(number);
+            let [from, to] =
+                [first, last].map(|bound| ranges.starts.partition_point(|&start| start <= bound));
+            values.extend(
+                [first].iter().chain(&ranges.starts[from..to]).filter_map(|&start| ranges.get(start)),
+            );
+        }
+        values
     }
 
     /// What the two ends of a connection map to, without a repeat.

@@ -1,6 +1,7 @@
 //! Which autonomous system announces an address, from an MMDB file or a routing table as text.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -53,6 +54,16 @@ impl AutonomousSystems {
 
     pub fn prefixes(&self) -> usize {
         self.prefixes
+    }
+
+    #[inline]
+    pub(crate) fn of(&self, address: IpAddr) -> Option<u32> {
+        self.numbers.get(address)
+    }
+
+    /// The numbers of the systems that hold any address of these prefixes.
+    pub(crate) fn within(&self, prefixes: &[ipnet::IpNet]) -> BTreeSet<u32> {
+        self.numbers.within(prefixes)
     }
 
     /// The numbers of the systems that hold an end of a connection.

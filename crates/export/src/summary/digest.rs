@@ -126,11 +126,11 @@ impl DigestBuilder {
             if stats.has_fates() {
                 self.fates.entry(own_key(link)).or_default().push(minute, stats);
             }
-            if stats.lost.0 > 0 {
-                let worst = self.worst.entry(own_key(link)).or_default();
-                if stats.lost.0 > worst.1 {
-                    *worst = (minute, stats.lost.0);
-                }
+        }
+        for (ends, lost) in summary.link_losses() {
+            let worst = self.worst.entry(ends.map(|end| self.sums.names.id(&end)).into()).or_default();
+            if lost > worst.1 {
+                *worst = (minute, lost);
             }
         }
     }

@@ -10,7 +10,7 @@ use super::{Aggregate, Count, Merge, Undetermined};
 /// Each count is a part of the one of its name in [`Aggregate`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Established {
-    paths: [Count; Path::ALL.len()],
+    pub(super) paths: [Count; Path::ALL.len()],
     undetermined_one_way: Count,
     undetermined_no_reply: Count,
     partial: Count,
@@ -36,6 +36,13 @@ pub struct Undecided {
 impl Established {
     pub(super) fn unknown() -> Established {
         Established { is_unknown: true, ..Established::default() }
+    }
+
+    /// The connections, used or not.
+    pub(super) fn all(&self) -> u64 {
+        let mut sum = self.left_out;
+        self.paths.iter().for_each(|count| sum.merge(count));
+        sum.get()
     }
 
     #[inline(always)]

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
-    Aggregate, Count, Established, HealthSample, LinkStats, Merge, NO_NAME, NameId, NameTable, Pauses,
-    Revisions, RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Unsure, Wanted,
+    Aggregate, Count, Established, HealthSample, LegBalance, LinkStats, Merge, NO_NAME, NameId, NameTable,
+    Pauses, Revisions, RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Unsure, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -60,6 +60,9 @@ struct LaterTables<'a> {
 struct NewestTables<'a> {
     precedes_version_5: bool,
     revisions: &'a [u8],
+    nats: &'a [u8],
+    nat_taps: &'a [u8],
+    paired: &'a [u8],
 }
 
 /// A row that later versions store as version 3 did, with more after it.
@@ -88,15 +91,16 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
 
 impl Extended for Aggregate {
     type More = (Count, Established);
-    type Newest = Unsure;
+    type Newest = (Unsure, Option<Box<LegBalance>>);
 
     fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.may_be_two_way, self.established), self.unsure)
+        ((self.may_be_two_way, self.established), (self.unsure, self.legs.clone()))
     }
 
-    fn with(self, more: Option<Self::More>, unsure: Option<Self::Newest>) -> Aggregate {
+    fn with(self, more: Option<Self::More>, newest: Option<Self::Newest>) -> Aggregate {
         let (may_be_two_way, established) = more.unwrap_or((Count(0), Established::unknown()));
-        Aggregate { may_be_two_way, established, unsure: unsure.unwrap_or_default(), ..self }
+        let (unsure, legs) = newest.unwrap_or_default();
+        Aggregate { may_be_two_way, established, unsure, legs, ..self }
     }
 }
 
@@ -208,6 +212,12 @@ impl Summary {
         add_rows(&mut self.tables.health, contents.health, &ids)?;
         add_rows(&mut self.tables.missed_bytes, contents.later.missed_bytes, &ids)?;
         add_rows(&mut self.tables.drops, contents.later.drops, &ids)?;
+        add_rows(&mut self.tables.nats, contents.newest.nats, &ids)?;
+        add_rows(&mut self.tables.nat_taps, contents.newest.nat_taps, &ids)?;
+        if wanted.links || is_wanted(Scope::Group as usize) {
+            let own = |place| ids.get(place as usize).copied().unwrap_or(NO_NAME);
+            self.tables.paired.add_encoded(contents.newest.paired, own).map_err(FormatError::damaged)?;
+        }
         contents.later.pauses.iter().for_each(|pauses| self.tables.pauses.merge(pauses));
         for (scope, (table, rows)) in
             self.tables.round_trips.iter_mut().zip(contents.later.round_trips).enumerate()
@@ -270,6 +280,9 @@ pub(super) fn encode(
     let drops = encode_rows(&tables.drops, &mut used, |_| ());
     let missed_bytes = encode_rows(&tables.missed_bytes, &mut used, |_| ());
     let round_trips = tables.round_trips.each_ref().map(|table| encode_rows(table, &mut used, |_| ()));
+    let nats = encode_rows(&tables.nats, &mut used, |_| ());
+    let nat_taps = encode_rows(&tables.nat_taps, &mut used, |_| ());
+    let paired = tables.paired.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
     let mut revisions = Revisions::default();
     revisions.merge(&tables.revisions, |key| used.key(key));
     let revisions = postcard::to_stdvec(&revisions).expect(PLAIN_DATA);
@@ -295,7 +308,13 @@ pub(super) fn encode(
             systems: &encode_systems(&tables.systems),
             pauses: (tables.pauses != Pauses::default()).then(|| tables.pauses.clone().into()),
         },
-        newest: NewestTables { precedes_version_5: tables.precedes_version_5, revisions: &revisions },
+        newest: NewestTables {
+            precedes_version_5: tables.precedes_version_5,
+            revisions: &revisions,
+            nats: &nats,
+            nat_taps: &nat_taps,
+            paired: &paired,
+        },
         version: VERSION,
     };
     contents.encode()

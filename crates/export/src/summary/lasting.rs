@@ -1,9 +1,10 @@
 //! The tables of one minute that a worker keeps in memory until the cut. The other tables have a row for each pair of
 //! taps, so they outgrow their room and are encoded many times before that.
 
-use crosstap_record::{Bare, Booking};
+use crosstap_record::{Bare, Booking, End, Leg};
 use smallvec::SmallVec;
 
+use super::nats::{LegBooking, PairedSample, Part};
 use super::round_trips::Timed;
 use super::tallies::Tallies;
 use super::{
@@ -18,6 +19,7 @@ pub struct Lasting {
     victims: Victims,
     round_trips: [SummaryTable<RoundTrips>; SCOPES],
     systems: SummaryTable<Aggregate>,
+    paired: PairedSample,
 }
 
 impl Lasting {
@@ -52,6 +54,45 @@ impl Lasting {
         }
     }
 
+    /// Like [`Lasting::book`].
+    #[inline]
+    pub fn book_leg(&mut self, booking: &LegBooking, labels: &Labels, meanwhile: impl FnOnce()) {
+        let address = booking.share.server.ip();
+        self.servers.row(address).prefetch();
+        meanwhile();
+        self.victims.add(&booking.share, [address]);
+        if let Some(timed) = Timed::of(booking.whole) {
+            booking.each_place(labels, |scope, name, part| {
+                if part != Part::Share || booking.leg.leg == Leg::Inside {
+                    self.round_trips[scope as usize].row((name, NO_NAME)).add(&timed);
+                }
+            });
+        }
+        self.book_legs_systems(booking, labels);
+        self.paired.add(booking, labels);
+        booking.add_to(self.servers.row(address), booking.servers_part(), 1);
+    }
+
+    #[inline]
+    pub fn book_legs_systems(&mut self, booking: &LegBooking, labels: &Labels) {
+        booking
+            .each_system(labels, |number, part| booking.add_to(self.systems.row((number, NO_NAME)), part, 1));
+    }
+
+    /// Books each of `rows` with its server, as `like`, which is a whole bare leg.
+    pub fn book_bare_servers(&mut self, like: &LegBooking, rows: &[Bare], labels: &Labels) {
+        let (booking, is_far_inside) =
+            (like.part(like.servers_part()), (like.leg.leg, like.leg.end) == (Leg::Inside, End::Client));
+        let servers = rows.iter().map(|row| row.server().0).map(|address| match is_far_inside {
+            true => labels.groups().nats().as_outside(like.leg.nat, address),
+            false => address,
+        });
+        if booking.counted.is_some() || booking.traffic.iter().any(|traffic| traffic.packets() != 0) {
+            self.tallies.add(booking, servers.clone(), &mut self.servers);
+        }
+        self.victims.add(&like.share, servers);
+    }
+
     pub fn server_bytes(&self) -> usize {
         self.servers.memory_bytes() + self.tallies.memory_bytes()
     }
@@ -61,6 +102,7 @@ impl Lasting {
         self.server_bytes()
             + self.victims.memory_bytes()
             + self.systems.memory_bytes()
+            + self.paired.memory_bytes()
             + timed_rows * RoundTrips::USUAL_HEAP_BYTES
     }
 
@@ -68,12 +110,23 @@ impl Lasting {
         self.tallies.settle(&mut self.servers);
         (tables.servers, tables.victims) = (self.servers, self.victims);
         (tables.round_trips, tables.systems) = (self.round_trips, self.systems);
+        tables.paired = self.paired;
     }
 }
 
 /// Visits the total, and once each tap, site and group of the booking.
 #[inline]
 pub(super) fn each_place(booking: &Booking, labels: &Labels, mut visit: impl FnMut(Scope, NameId)) {
+    each_tap_and_site(booking, labels, &mut visit);
+    labels
+        .groups()
+        .of_either([booking.client.ip(), booking.server.ip()])
+        .for_each(|group| visit(Scope::Group, group));
+}
+
+/// The same without the groups.
+#[inline(always)]
+pub(super) fn each_tap_and_site(booking: &Booking, labels: &Labels, mut visit: impl FnMut(Scope, NameId)) {
     visit(Scope::Total, NO_NAME);
     let ([c2s, s2c], mut sites) = (booking.taps, SmallVec::<[NameId; 8]>::new());
     for &tap in c2s.iter().chain(s2c.iter().filter(|tap| !c2s.contains(tap))) {
@@ -84,8 +137,4 @@ pub(super) fn each_place(booking: &Booking, labels: &Labels, mut visit: impl FnM
             visit(Scope::Site, site);
         }
     }
-    labels
-        .groups()
-        .of_either([booking.client.ip(), booking.server.ip()])
-        .for_each(|group| visit(Scope::Group, group));
 }

@@ -40,6 +40,9 @@ impl Summary {
         let shared = pairs.chain(tables.links.rows.iter().map(|(key, _)| *key)).filter(|&key| is_late(key));
         let near = Vec::from_iter(shared.flat_map(<[_; 2]>::from).filter(|&tap| tap != NO_NAME));
         let has_site = |taps: &[NameId], site| taps.iter().any(|tap| sites.get(tap) == Some(&site));
+        // Several taps' rows may count a connection twice, and a tap's row has all of a NAT's leg.
+        let is_exact = late.len() == 1 && tables.nats.rows.is_empty();
+        tables.nats.rows.iter_mut().for_each(|(_, sums)| sums.doubt());
         for scope in [Scope::Total, Scope::Tap, Scope::Site, Scope::Pair, Scope::Group] {
             for (key, row) in &mut tables.aggregates[scope as usize].rows {
                 row.doubt(match scope {
@@ -47,9 +50,8 @@ impl Summary {
                     Scope::Tap if !near.contains(&key.0) => Overlap::Nothing,
                     Scope::Pair if !near.contains(&key.0) && !near.contains(&key.1) => Overlap::Nothing,
                     Scope::Site if !has_site(late, key.0) && !has_site(&near, key.0) => Overlap::Nothing,
-                    // Several taps' rows may count a connection twice.
-                    Scope::Site if late.len() == 1 && has_site(late, key.0) => Overlap::Exactly(&seen),
-                    Scope::Total if late.len() == 1 => Overlap::Exactly(&seen),
+                    Scope::Site if is_exact && has_site(late, key.0) => Overlap::Exactly(&seen),
+                    Scope::Total if is_exact => Overlap::Exactly(&seen),
                     _ => Overlap::AtMost(&seen),
                 });
                 if row.traffic.sum("packets") == Some(0) {
@@ -144,6 +146,7 @@ impl Aggregate {
             known: 0,
             merged_segments: part.traffic.merged_segments.0.saturating_neg(),
             unjudged_packets: part.traffic.unjudged_packets.0.saturating_neg(),
+            ..Traffic::default()
         });
         self.established.leave_out(&part.established);
     }

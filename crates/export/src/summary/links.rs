@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
-use crosstap_record::{Fate, LinkBooking, PartialScope, Passage, Record};
+use crosstap_record::{End, Fate, Leg, LinkBooking, NatLeg, PartialScope, Passage, Record};
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
@@ -143,7 +143,12 @@ impl Merge for Stops {
 
 /// Names the host that a direction goes to. Subscribers behind a NAT share an address, and one host has many ports. So
 /// a client's ports count apart only if their timestamps come from different clocks or, without any, their servers differ.
-fn receiver(record: &Record, is_client: bool, passage: &Passage) -> String {
+/// A declared pool's ports are all taken for hosts.
+fn receiver(record: &Record, is_client: bool, passage: &Passage, leg: Option<NatLeg>) -> String {
+    let (end, endpoint) = if is_client { (End::Client, record.client) } else { (End::Server, record.server) };
+    if leg.is_some_and(|own| (own.leg, own.end) == (Leg::Outside, end)) {
+        return endpoint.to_string();
+    }
     let (client, server) = (record.client.ip(), record.server.ip());
     match passage.receiver_timestamp {
         _ if !is_client => server.to_string(),
@@ -158,6 +163,7 @@ fn receiver(record: &Record, is_client: bool, passage: &Passage) -> String {
 /// taps to have been whole, unless they are a stall's.
 pub(super) fn book(
     booking: &LinkBooking,
+    leg: Option<NatLeg>,
     mut edit: impl FnMut(CaptureTime, TapId, TapId, &dyn Fn(&mut LinkStats)),
 ) {
     let (record, last) = (booking.record, booking.record.last_seen);
@@ -187,7 +193,7 @@ pub(super) fn book(
                 edit(last, down, up, &|link| link.add_fate(passage, first, last));
             }
             if let Some(since) = passage.new_stop() {
-                let stop = Stops::of(&receiver(record, is_to_client, passage));
+                let stop = Stops::of(&receiver(record, is_to_client, passage, leg));
                 edit(since, up, down, &|link| {
                     link.stops.entry(second_of(since)).or_default().merge(&stop);
                     // In earlier periods it had too few retries to be known as stopped.

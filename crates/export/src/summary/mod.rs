@@ -13,8 +13,11 @@ mod health;
 mod lasting;
 mod late;
 mod leaders;
+mod leg_tables;
 mod links;
+mod minute_tables;
 mod names;
+mod nats;
 mod paused_minutes;
 mod pauses;
 mod revisions;
@@ -43,6 +46,8 @@ pub(crate) use gaps::GapMinutes;
 pub use health::{TapHealth, drops_file, health_file};
 pub use links::{LinkStats, Segments, Stops};
 pub use names::{NO_NAME, NameId, NameTable, RowKey};
+pub use nats::{LegBalance, NatDoubt, NatLink, Unpaired};
+use nats::{NatSums, NatTap, PairedSample};
 pub(crate) use paused_minutes::PausedMinutes;
 pub use pauses::{PausedShard, PausedSpell, Pauses};
 pub use revisions::Revisions;
@@ -127,6 +132,10 @@ pub struct SummaryTables {
     /// What each tap's agents lost. The counts mean something only within one minute.
     pub drops: SummaryTable<FeedDrops>,
     pub pauses: Pauses,
+    nats: SummaryTable<NatSums>,
+    /// By NAT and tap.
+    nat_taps: SummaryTable<NatTap>,
+    paired: PairedSample,
     /// They are no part of this summary's own sums.
     revisions: Revisions,
     /// Some of its traffic is from before version 5, which had no [`TrafficSums::unjudged_packets`].
@@ -193,6 +202,9 @@ impl Summary {
         self.problems.extend_from_slice(&other.problems);
         self.is_abandoned |= other.is_abandoned;
         self.tables.links.merge(&other.tables.links, own);
+        self.tables.nats.merge(&other.tables.nats, own);
+        self.tables.nat_taps.merge(&other.tables.nat_taps, own);
+        self.tables.paired.merge(&other.tables.paired, own);
         self.tables.health.merge(&other.tables.health, own);
         self.tables.absences.merge(&other.tables.absences, own);
         self.tables.drops.merge(&other.tables.drops, own);

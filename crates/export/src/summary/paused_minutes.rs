@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_record::Booking;
 use crosstap_timing::{CaptureTime, MINUTE};
 
-use super::summariser::add_both_directions;
+use super::minute_tables::add_both_directions;
 use super::{Absence, PausedShard, Pauses, Summary};
 use crate::layout::{minute_of, minute_start};
 

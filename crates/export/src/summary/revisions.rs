@@ -8,6 +8,7 @@ use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path};
 use serde::{Deserialize, Serialize};
 
 use super::lasting::each_place;
+use super::nats::LegBooking;
 use super::{Count, NO_NAME, NameId, RowKey, Scope, Summary, Unsure};
 use crate::Labels;
 use crate::layout::minute_of;
@@ -33,19 +34,26 @@ impl Revisions {
     pub(super) fn book(&mut self, booking: &Booking, labels: &Labels) {
         let mut rows = Vec::new();
         each_place(booking, labels, |scope, name| rows.push((scope, (name, NO_NAME))));
-        let [c2s, s2c] = booking.taps.map(|taps| match taps {
-            [] => vec![NO_NAME],
-            _ => taps.iter().map(|&tap| labels.name_ids(tap).tap).collect(),
-        });
-        rows.extend(c2s.iter().flat_map(|&out| s2c.iter().map(move |&back| (Scope::Pair, (out, back)))));
+        rows.extend(pairs(booking, labels));
         if let Some(systems) = labels.groups().systems() {
             let numbers = systems.of_either([booking.client.ip(), booking.server.ip()]);
             rows.extend(numbers.map(|number| (Scope::System, (number, NO_NAME))));
         }
+        self.book_rows(booking, &rows);
+    }
+
+    pub(super) fn book_leg(&mut self, booking: &LegBooking, labels: &Labels) {
+        self.book_rows(booking.whole, &pairs(booking.whole, labels));
+        let mut book = |scope, name, part| self.book_rows(booking.part(part), &[(scope, (name, NO_NAME))]);
+        booking.each_place(labels, &mut book);
+        booking.each_system(labels, |number, part| book(Scope::System, number, part));
+    }
+
+    fn book_rows(&mut self, booking: &Booking, rows: &[(Scope, RowKey)]) {
         let (minute, partial) = (minute_of(booking.time), booking.scope);
         for (opening, sign) in [(booking.counted, 1), (booking.replaced, -1)] {
             let Some(Opening { handshake, path, may_be_two_way, is_unsure, .. }) = opening else { continue };
-            for &(scope, key) in &rows {
+            for &(scope, key) in rows {
                 // One gap puts all old connections in doubt, which would take a row for each pair and first minute. So
                 // pairs get that doubt from their taps, in `doubt_pairs`.
                 let is_unsure = is_unsure && scope != Scope::Pair;
@@ -73,6 +81,14 @@ impl Revisions {
     pub(super) fn memory_bytes(&self) -> usize {
         2 * self.0.len() * size_of::<(RevisedCount, i64)>()
     }
+}
+
+fn pairs(booking: &Booking, labels: &Labels) -> Vec<(Scope, RowKey)> {
+    let [c2s, s2c] = booking.taps.map(|taps| match taps {
+        [] => vec![NO_NAME],
+        _ => taps.iter().map(|&tap| labels.name_ids(tap).tap).collect(),
+    });
+    c2s.iter().flat_map(|&out| s2c.iter().map(move |&back| (Scope::Pair, (out, back)))).collect()
 }
 
 impl Summary {

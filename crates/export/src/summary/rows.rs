@@ -7,7 +7,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Established, Undecided};
+use super::{Established, LegBalance, Undecided};
 
 /// Merging is commutative and associative, so files can be combined in any grouping.
 pub trait Merge: Default {
@@ -112,6 +112,9 @@ pub struct Aggregate {
     /// success. It is not stored.
     #[serde(skip)]
     pub undecided: Undecided,
+    /// Present if it has legs of a NAT. Stored after the row since version 6.
+    #[serde(skip)]
+    pub legs: Option<Box<LegBalance>>,
 }
 
 /// Counts the connections in `paths` that [may have changed their path unseen](crosstap_record::Standing::is_unsure).
@@ -260,6 +263,7 @@ impl Merge for Aggregate {
         self.unsure.unanswered.merge(&other.unsure.unanswered);
         self.undecided.partial.merge(&other.undecided.partial);
         self.undecided.pending.merge(&other.undecided.pending);
+        other.legs.iter().for_each(|legs| self.add_legs(legs));
     }
 }
 
@@ -377,6 +381,7 @@ impl Merge for TrafficSums {
             known: other.known,
             merged_segments: other.merged_segments.0,
             unjudged_packets: other.unjudged_packets.0,
+            ..Traffic::default()
         });
         self.lacking |= other.lacking;
     }

@@ -172,12 +172,14 @@ impl Servers {
             return written.encode();
         }
         let table = postcard::to_extend(self, Vec::new())?;
-        self.rows
-            .iter()
-            .try_fold(table, |out, server| postcard::to_extend(&server.aggregate.established, out))
+        let rows = || self.rows.iter().map(|server| &server.aggregate);
+        let table = rows().try_fold(table, |out, row| postcard::to_extend(&row.established, out))?;
+        let has_legs = rows().any(|row| row.legs.is_some());
+        rows().filter(|_| has_legs).try_fold(table, |out, row| postcard::to_extend(&row.legs, out))
     }
 
     /// A version 1 file has no bytes for this table. Since version 4, each row's [`Established`] follows it.
+    /// Each one's legs follow those, if any has some.
     pub(super) fn add_encoded(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         if bytes.is_empty() {
             return Ok(());
@@ -188,6 +190,10 @@ impl Servers {
                 [] => (Established::unknown(), rest),
                 _ => postcard::take_from_bytes(rest)?,
             };
+        }
+        let has_legs = !rest.is_empty();
+        for (_, row) in table.rows_mut().filter(|_| has_legs) {
+            (row.legs, rest) = postcard::take_from_bytes(rest)?;
         }
         self.merge(&table);
         Ok(())

@@ -31,6 +31,7 @@ impl From<AggregateV1> for Aggregate {
         let sums = std::array::from_fn(|index| old.sums.get(index).map_or(0, |sum| sum.cast_signed()));
         let lacking = |lacks: bool, columns: u16| if lacks { columns } else { 0 };
         Aggregate {
+            legs: None,
             handshakes: old.handshakes.map(count),
             paths: old.paths.map(count),
             undetermined: Default::default(),

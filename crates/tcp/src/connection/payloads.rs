@@ -79,6 +79,11 @@ impl Payloads {
         self.packed = self.packed & LENGTHS | (all << LENGTH_BITS) as u16;
     }
 
+    #[inline]
+    pub fn unshared(self) -> u32 {
+        self.unshared.into()
+    }
+
     pub fn take_unshared(&mut self) -> u32 {
         std::mem::take(&mut self.unshared).into()
     }

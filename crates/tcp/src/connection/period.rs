@@ -42,6 +42,19 @@ impl Connection {
         self.full().is_ok_and(|full| full.rtt.may_hide_recent_rise())
     }
 
+    /// At most so many of a direction's packets in this period had data or a FIN.
+    #[inline]
+    pub fn period_segments(&self, sender: Side) -> u32 {
+        let Ok(full) = self.full() else { return 0 };
+        let vantages = full.pair(sender).0.vantages.as_ref();
+        vantages.map_or(full.payloads[sender as usize].unshared(), |all| all.segments())
+    }
+
+    /// How often a side has sent its SYN again.
+    pub fn syn_repeats(&self, sender: Side) -> u16 {
+        self.full().map_or(0, |full| full.payloads[sender as usize].syn_repeats() as u16)
+    }
+
     /// Whether the peer has acknowledged more than any tap has shown of `sender`.
     pub fn is_outrun_by_acks(&self, sender: Side) -> bool {
         self.full().is_ok_and(|full| {

@@ -153,6 +153,12 @@ impl Vantages {
         self.count_segments(is_segment(segment).into());
     }
 
+    /// The segments since its links were last booked.
+    #[inline]
+    pub fn segments(&self) -> u32 {
+        self.segments
+    }
+
     #[inline(always)]
     pub fn count_segments(&mut self, count: u32) {
         self.segments = self.segments.saturating_add(count);

@@ -1,0 +1,20 @@
+//! Summaries of connections that have a record on each side of a NAT. `journal/nat.md` has the design.
+//!
+//! The two legs meet in no shard. So a row that holds both takes each figure from one leg (`share`), the NAT's own loss is
+//! a difference of sums (`sums`, `links`), and what needs the legs side by side comes from a sample (`sample`).
+
+mod balance;
+mod links;
+mod sample;
+mod share;
+mod sums;
+
+pub use balance::{LegBalance, Unpaired};
+pub use links::{NatDoubt, NatLink};
+pub(super) use sample::PairedSample;
+pub(super) use share::{LegBooking, Part};
+pub(super) use sums::{NatSums, NatTap};
+
+/// Positions of the two directions at a NAT.
+const OUTBOUND: usize = 0;
+const INBOUND: usize = 1;

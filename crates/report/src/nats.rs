@@ -1,0 +1,191 @@
+//! Puts declared NATs into a report: their links, their groups' paths, and why a figure is unknown.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crosstap_export::summary::{Aggregate, Count, LinkStats, Merge, NatDoubt, NatLink, Summary, Unpaired};
+use crosstap_record::Leg;
+
+use crate::measures::Cells;
+use crate::text::Value;
+use crate::view::View;
+use crate::{By, ReportKind};
+
+/// The columns that only a NAT gives a value.
+pub const NAT_COLUMNS: [&str; 3] = ["nat", "dropped_syns", "paired_pct"];
+
+/// The columns that need a connection's outside leg.
+const OF_PATHS: [&str; 9] = [
+    "symmetric",
+    "asymmetric",
+    "one_way",
+    "no_reply",
+    "asymmetric_pct",
+    "asymmetric_min_pct",
+    "asymmetric_max_pct",
+    "maybe_one_way",
+    "maybe_no_reply",
+];
+const OF_TRAFFIC: [&str; 13] = [
+    "packets",
+    "all_packets",
+    "bytes",
+    "retransmissions",
+    "retransmitted_pct",
+    "spurious",
+    "reordered",
+    "lost_before_tap",
+    "lost_between_taps",
+    "lost_after_tap",
+    "capture_gaps",
+    "capture_gap_bytes",
+    "left_out_packets",
+];
+
+/// What a summary says of NATs, once it is whole.
+#[derive(Default)]
+pub struct Nats {
+    links: Vec<NatLink>,
+    /// The share of the sampled connections that are paired, by NAT and by group.
+    paired: [BTreeMap<String, f64>; 2],
+}
+
+impl Nats {
+    /// Adds the NATs' links to the summary's own, and completes its groups' paths.
+    pub fn settle(summary: &mut Summary) -> Nats {
+        let links = summary.nat_links();
+        for link in links.iter().filter(|link| link.ends.iter().all(|end| !end.is_empty())) {
+            let mut stats = LinkStats {
+                packets: Count(link.packets.cast_signed()),
+                lost: Count(link.lost.unwrap_or(0)),
+                ..LinkStats::default()
+            };
+            stats.segments.all = Count(link.segments.cast_signed());
+            summary
+                .tables
+                .links
+                .row(link.ends.each_ref().map(|end| summary.names.id(end)).into())
+                .merge(&stats);
+        }
+        Nats { links, paired: summary.pair_legs() }
+    }
+
+    /// The NATs between these ends.
+    pub fn between(&self, ends: [Option<&str>; 2]) -> impl Iterator<Item = &NatLink> + Clone {
+        self.links.iter().filter(move |link| link.ends.each_ref().map(|end| Some(&**end)) == ends)
+    }
+
+    pub fn link_cells(&self, ends: [Option<&str>; 2]) -> Cells {
+        let links = self.between(ends);
+        let names = Vec::from_iter(links.clone().map(|link| &*link.nat));
+        let dropped: Option<i64> = links.clone().map(|link| link.dropped_syns).sum();
+        let paired = links.filter_map(|link| self.paired[0].get(&link.nat).copied()).reduce(f64::min);
+        let values = match names[..] {
+            [] => [Value::Null, Value::Null, Value::Null],
+            _ => [Value::Text(names.join("+")), dropped.map_or(Value::Null, Value::Number), percent(paired)],
+        };
+        NAT_COLUMNS.into_iter().zip(values).collect()
+    }
+}
+
+fn percent(ratio: Option<f64>) -> Value {
+    ratio.map_or(Value::Null, |ratio| Value::Decimal(100.0 * ratio))
+}
+
+/// Makes null those of a row's figures that come from legs which it lacks.
+pub fn forget_unpaired(cells: &mut Cells, row: &Aggregate) {
+    if row.legs.is_none() {
+        return;
+    }
+    // Loss between taps is a difference of two legs' sums, and a gap seldom leaves out both.
+    let is_uneven =
+        row.left_out_traffic.sum("packets").unwrap_or(0) > row.traffic.sum("packets").unwrap_or(0) / 100;
+    let is_unknown = |column: &str| match row.unpaired() {
+        Some(Leg::Inside) => true,
+        Some(Leg::Outside) => OF_PATHS.contains(&column) || OF_TRAFFIC.contains(&column),
+        None => {
+            (row.has_half_known_paths() && OF_PATHS.contains(&column))
+                || (is_uneven && column == "lost_between_taps")
+        }
+    };
+    for (_, value) in cells.iter_mut().filter(|(column, value)| {
+        is_unknown(column) && matches!(value, Value::Number(_) | Value::Decimal(_)) && *column != "asn"
+    }) {
+        *value = Value::Null;
+    }
+}
+
+impl View<'_> {
+    /// The columns that end a row of a link or a group. The row begins with what it stands for, or the query says that.
+    pub fn nat_cells(self, row: &Cells) -> Cells {
+        let own = |column| match row.iter().find(|(name, _)| *name == column) {
+            Some((_, Value::Text(name))) => Some(&**name),
+            _ => None,
+        };
+        if self.kind.has_loss() && (self.by == By::Link || self.query.link.is_some()) {
+            let asked = self.query.link.as_deref().and_then(|link| link.split_once('>')).unzip();
+            self.nats.link_cells([own("upstream_tap").or(asked.0), own("downstream_tap").or(asked.1)])
+        } else if self.kind == ReportKind::Asymmetry && (self.by == By::Group || self.query.group.is_some()) {
+            let group = own("group").or(self.query.group.as_deref());
+            vec![("paired_pct", percent(group.and_then(|group| self.nats.paired[1].get(group).copied())))]
+        } else {
+            Cells::new()
+        }
+    }
+
+    /// Says why figures are null.
+    pub fn nat_notes(self) -> BTreeSet<String> {
+        let mut notes = BTreeSet::new();
+        let is_of_links = self.by == By::Link || self.query.link.is_some();
+        let servers = self.summary.tables.servers.rows().iter().map(|server| &server.aggregate);
+        let rows = Vec::from_iter(match self.by {
+            _ if is_of_links => Vec::new(),
+            By::Server => servers.collect(),
+            _ => self.aggregates().map(|(_, row)| row).collect(),
+        });
+        let lacking = BTreeSet::from_iter(rows.iter().filter_map(|row| row.unpaired()));
+        let mut unexplained = lacking.clone();
+        for NatLink { nat, doubt, ends, .. } in &self.nats.links {
+            let is_shown = is_of_links
+                && self.kind.has_loss()
+                && self.query.link.as_ref().is_none_or(|link| *link == ends.join(">"));
+            match *doubt {
+                Some(NatDoubt::Lacks(side)) if is_shown || lacking.contains(&side) => {
+                    unexplained.remove(&side);
+                    notes.insert(unpaired_note(&format!("The legs of NAT {nat} do not pair"), side));
+                }
+                Some(NatDoubt::MissedPackets) if is_shown => {
+                    notes.insert(format!(
+                        "What NAT {nat} drops is a difference between its two sides. It is null where gaps, mirrors or \
+                         unpaired legs may explain over a tenth of it."
+                    ));
+                }
+                _ => {}
+            }
+        }
+        notes.extend(
+            unexplained.into_iter().map(|side| unpaired_note("In some rows a NAT's legs do not pair", side)),
+        );
+        if self.kind == ReportKind::Asymmetry && rows.iter().any(|row| row.has_half_known_paths()) {
+            notes.insert(
+                "A subscriber's path beyond a NAT is known only for groups, from a sample of paired legs. It is null where \
+                 that has under 30 pairs of many connections, or where under 99% pair, as behind a NAT that rewrites \
+                 sequence numbers."
+                    .into(),
+            );
+        }
+        notes
+    }
+}
+
+fn unpaired_note(start: &str, side: Unpaired) -> String {
+    let advice = match side {
+        Leg::Inside => "Look for a missing inside tap, or for subscribers that `inside` lacks",
+        Leg::Outside => {
+            "Look for a missing outside tap, for addresses that `pool` lacks, or for servers that belong in `bypass`"
+        }
+    };
+    format!(
+        "{start}: over 1% of the traffic has no {} leg, so the figures that need it are null. {advice}.",
+        side.as_str()
+    )
+}
