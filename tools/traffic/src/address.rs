@@ -23,6 +23,8 @@ pub struct Ends {
     pub addresses: [[u8; 12]; 2],
     pub ports: [u16; 2],
     pub ipv6: bool,
+    /// The same on the client's side of any NAT64.
+    pub is_sent_as_ipv6: bool,
 }
 
 impl Ends {
@@ -35,13 +37,17 @@ impl Ends {
         }
     }
 
-    fn v4(client: u32, server: u32, ports: [u16; 2]) -> Ends {
-        Ends { ipv6: false, ..Ends::v6(u128::from(client) << 64, u128::from(server) << 64, ports) }
+    pub fn v4(client: u32, server: u32, ports: [u16; 2]) -> Ends {
+        Ends {
+            ipv6: false,
+            is_sent_as_ipv6: false,
+            ..Ends::v6(u128::from(client) << 64, u128::from(server) << 64, ports)
+        }
     }
 
-    fn v6(client: u128, server: u128, ports: [u16; 2]) -> Ends {
+    pub fn v6(client: u128, server: u128, ports: [u16; 2]) -> Ends {
         let low_bytes = |ip: u128| *ip.to_be_bytes().last_chunk().expect("12 of 16 bytes");
-        Ends { addresses: [client, server].map(low_bytes), ports, ipv6: true }
+        Ends { addresses: [client, server].map(low_bytes), ports, ipv6: true, is_sent_as_ipv6: true }
     }
 
     fn carrier(arrival: &mut Arrival, mix: &Mix) -> Ends {
@@ -51,6 +57,11 @@ impl Ends {
         let random = &mut arrival.random;
         let server_v4 = |server: u32| 0xc612_0000 | (server.wrapping_mul(40_503) & 0x1_ffff);
         match arrival.kind {
+            _ if mix.network.routes[arrival.route as usize].nat.is_some() => {
+                let server = random.octaves(1, 17) as u64;
+                let ports = [port, SERVICES[scramble(server) as usize % SERVICES.len()]];
+                Ends::inside(host, server_v4(server as u32), ports, mix.ipv6.hits(random.bits()))
+            }
             Kind::Spoofed if mix.settings.burst_on_one_key => {
                 Ends::v4(0x2000_0001, server_v4(1), [0x8000, 443])
             }

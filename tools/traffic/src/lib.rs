@@ -13,6 +13,7 @@ mod frame;
 mod lanes;
 mod mix;
 mod nanos;
+mod nat;
 mod profile;
 mod random;
 mod routes;
@@ -24,6 +25,7 @@ mod wire;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
+use crosstap_record::Nat;
 pub use frame::{Block, SNAP_LEN};
 use mix::Mix;
 pub use profile::{Profile, ProfileError};
@@ -68,6 +70,12 @@ impl Traffic {
         (0..self.taps.len()).map(|tap| format!("dc{}", routes::site_of(tap, self.taps.len()) + 1)).collect()
     }
 
+    /// What an operator would declare. Without the setting `nat`, nothing.
+    pub fn nats(&self) -> Vec<Nat> {
+        let names = if self.mix.settings.nat > 0.0 { self.tap_names() } else { Vec::new() };
+        (0..names.len()).map(|inside| nat::declaration(inside, &names)).collect()
+    }
+
     /// The frames of one tap. Panics if there is no such tap.
     pub fn tap(&self, index: usize) -> TapTraffic {
         TapTraffic::new(Arc::clone(&self.mix), index as TapId, &self.taps[index].0, self.peak_pps(index))
@@ -94,7 +102,7 @@ impl Traffic {
         let settings = &self.mix.settings;
         let new = (self.mix.connections_per_s + settings.silent * mix::MEAN_SILENT_CHAIN_LENGTH)
             * settings.duration.as_secs_f64();
-        (settings.established() + new + settings.burst_syns()) as u64
+        ((settings.established() + new + settings.burst_syns()) * (1.0 + settings.nat)) as u64
     }
 
     /// The truth in parts of bounded work, to be spread over threads.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::address;
 use crate::nanos::SECOND;
+use crate::nat;
 use crate::profile::{Addresses, Settings};
 use crate::random::{Chance, Random};
 use crate::routes::Network;
@@ -103,6 +104,13 @@ pub struct Mix {
 impl Mix {
     /// The error says which settings contradict each other.
     pub fn new(settings: &Settings) -> Result<Mix, String> {
+        let has_own_keys = settings.addresses != Addresses::Carrier || settings.burst_on_one_key;
+        if settings.nat > 0.0 && (has_own_keys || !(2..=nat::MOST_TAPS).contains(&settings.taps)) {
+            return Err(format!(
+                "`nat` needs 2 to {} `taps`, and the default `addresses` and `burst-keys`",
+                nat::MOST_TAPS
+            ));
+        }
         let network = Network::new(settings);
         let [c2s_seen, s2c_seen] = network.sightings_per_packet();
         let seen = (c2s_seen + s2c_seen) / 2.0;
@@ -205,6 +213,7 @@ fn deal_to_routes(demands: &[Demand], network: &Network, settings: &Settings) ->
         }
     }
     let most = match settings.addresses {
+        _ if settings.nat > 0.0 => nat::MOST_SERIALS,
         Addresses::Carrier => 1 << address::SERIAL_BITS,
         Addresses::FourPairs | Addresses::Colliding => 1 << 32,
     };

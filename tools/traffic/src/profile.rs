@@ -20,7 +20,8 @@ const SILENT_SIGHTINGS: f64 = 40.0;
 /// Each preset is these settings, then its own.
 const DEFAULTS: &str = "seed=1,taps=140,pps=1M,packets=300,data=9%,duration=60s,start=2026-01-01T00:00:00Z,\
     steady=60%,skew=1,ipv6=35%,loss=1%,pair-loss=4%,reorder=0.3%,reuse=10%,keepalive=15s,clock-skew=0s,addresses=carrier,\
-    syns=mixed,burst=0,burst-at=30s,burst-for=60s,burst-answered=0%,burst-keys=many,elephant=0,silent=0,silence=5m";
+    syns=mixed,burst=0,burst-at=30s,burst-for=60s,burst-answered=0%,burst-keys=many,elephant=0,silent=0,silence=5m,\
+    nat=0";
 
 const PRESETS: &[(&str, &str)] = &[
     ("demo", "pps=100k,packets=60,established=2k,duration=30s"),
@@ -73,6 +74,7 @@ pub(crate) struct Settings {
     pub elephant_bps: f64,
     pub silent: f64,
     pub silence: Duration,
+    pub nat: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -213,6 +215,7 @@ impl Settings {
             "burst-keys" => return Err("many or one".into()),
             "silent" => self.silent = number(value, 0.0, 1e7)?,
             "silence" => self.silence = span(value, "2s", "30m")?,
+            "nat" => self.nat = share(value, 100.0)?,
             "elephant" if value == "0" => self.elephant_bps = 0.0,
             "elephant" => self.elephant_bps = number(value, 1e8, 1e11)?,
             _ => {

@@ -3,6 +3,7 @@
 use crosstap_packet::TapId;
 
 use crate::nanos::{MS, US};
+use crate::nat;
 use crate::profile::Settings;
 use crate::random::{Chance, Random};
 
@@ -38,6 +39,9 @@ const SHAPES: &[(f64, &[At], &[At])] = &[
 ];
 /// In this shape each of the server's packets takes one of two parallel links.
 const SPRAYED_SHAPE: usize = SHAPES.len() - 1;
+
+/// This share of a NAT's connections has its replies come by another outside tap.
+const NAT_ASYMMETRIC: f64 = 0.2;
 
 /// One direction of a route.
 #[derive(Clone, Debug, Default)]
@@ -110,6 +114,8 @@ pub struct Route {
     pub site: u8,
     /// This route's share of all connections.
     pub share: f64,
+    /// The tap that is inside its NAT, if it has one.
+    pub nat: Option<TapId>,
 }
 
 pub struct Network {
@@ -178,11 +184,14 @@ impl Network {
                 let leaning = if local { 0.0 } else { [0.9, -0.6, 0.0, -0.8, 0.6, -0.3, 0.2][site] };
                 let share = share * (1.0 + leaning * settings.skew.min(1.0));
                 let share = share * libm::pow(rank as f64 + 1.0, -settings.skew);
-                routes.push(Route { legs, core_ns, site: site as u8, share });
+                routes.push(Route { legs, core_ns, site: site as u8, share, nat: None });
             }
         }
         let total: f64 = routes.iter().map(|route| route.share).sum();
         routes.iter_mut().for_each(|route| route.share /= total);
+        if settings.nat > 0.0 {
+            add_nat_routes(&mut routes, &by_rank, &clock_offsets_ns, settings.nat);
+        }
         Network { routes }
     }
 
@@ -191,4 +200,25 @@ impl Network {
         [0, 1]
             .map(|way| self.routes.iter().map(|route| route.share * f64::from(route.legs[way].hops())).sum())
     }
+}
+
+/// Moves a `share` of each home tap's connections to routes through its NAT.
+fn add_nat_routes(routes: &mut Vec<Route>, homes: &[usize], clock_offsets_ns: &[i64], share: f64) {
+    let mut added = Vec::new();
+    for (own, &home) in routes.chunks(SHAPES.len()).zip(homes) {
+        let (all, core_ns) = (own.iter().map(|route| route.share).sum::<f64>(), own[0].core_ns);
+        let leg = |[first, second]: [usize; 2]| Leg {
+            taps: [first as TapId, second as TapId, 0],
+            count: 2,
+            stamp_ns: [clock_offsets_ns[first], clock_offsets_ns[second] + core_ns, 0],
+            ..Leg::default()
+        };
+        let outside = nat::outside_taps(home, homes.len());
+        for (back, part) in outside.into_iter().zip([1.0 - NAT_ASYMMETRIC, NAT_ASYMMETRIC]) {
+            let legs = [leg([home, outside[0]]), leg([back, home])];
+            added.push(Route { legs, share: all * share * part, nat: Some(home as TapId), ..own[0].clone() });
+        }
+    }
+    routes.iter_mut().for_each(|route| route.share *= 1.0 - share);
+    routes.append(&mut added);
 }

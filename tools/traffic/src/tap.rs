@@ -29,6 +29,7 @@ const PREFETCH_CONNECTIONS: usize = 4;
 /// The frames of one tap, block by block.
 pub struct TapTraffic {
     mix: Arc<Mix>,
+    tap: TapId,
     /// Of both directions of each route that crosses the tap.
     views: Vec<[View; 2]>,
     cursors: Vec<Cursor>,
@@ -84,6 +85,7 @@ impl TapTraffic {
                 })
                 .collect(),
             mix,
+            tap,
             cursors,
             connections: Vec::new(),
             vacant: Vec::new(),
@@ -188,7 +190,12 @@ impl TapTraffic {
                     if self.lane.as_ref().is_some_and(|lane| !lane.owns(serial)) {
                         continue;
                     }
-                    let ends = Ends::draw(&mut arrival, &mix);
+                    let mut ends = Ends::draw(&mut arrival, &mix);
+                    if let Some(inside) =
+                        mix.network.routes[stream.route as usize].nat.filter(|&own| own != self.tap)
+                    {
+                        ends = ends.outside(serial, inside);
+                    }
                     if let Some(connection) = Connection::begin(arrival, ends, &mix) {
                         if let Some(lane) = &mut self.lane {
                             lane.log.new_serials.push(serial);

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 
 use crosstap_packet::{Flags, FlowKey, TapId};
-use crosstap_record::{Handshake, Taps};
+use crosstap_record::{Handshake, Leg, Taps};
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::address::Ends;
@@ -42,7 +42,8 @@ pub fn key_hash(key: &FlowKey) -> u64 {
     })
 }
 
-/// A connection of which some tap saw something. Only packets stamped within the run count.
+/// A connection of which some tap saw something. Only packets stamped within the run count. A NAT gives it one on
+/// each side.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Truth {
     pub key: FlowKey,
@@ -126,30 +127,39 @@ impl<'a> TruthPart<'a> {
     pub fn keys(self, sample: Sample) -> impl Iterator<Item = Vec<Truth>> + 'a {
         let TruthPart { mix, stream, arrivals } = self;
         let mut scratch = Scratch::default();
-        arrivals.filter_map(move |index| {
-            let mut arrival = stream.arrival(index, mix.settings.seed)?;
-            let ends = Ends::draw(&mut arrival, mix);
-            let key = Some(ends.key()).filter(|key| sample.contains(key))?;
-            let mut next = Connection::begin(arrival, ends, mix);
-            let mut truths = Vec::new();
-            while let Some(mut connection) = next.take() {
-                let mut counter =
-                    TruthCounter::new(&mix.network.routes[connection.route as usize], mix.end_ns);
-                while !connection.is_over() && connection.wake_ns < mix.end_ns {
-                    connection.step(mix, &mut scratch, &mut counter);
+        let nat = mix.network.routes[stream.route as usize].nat;
+        let sides: &[_] = if nat.is_some() { &[Some(Leg::Inside), Some(Leg::Outside)] } else { &[None] };
+        arrivals.flat_map(move |index| sides.iter().map(move |&side| (index, side))).filter_map(
+            move |(index, side)| {
+                let mut arrival = stream.arrival(index, mix.settings.seed)?;
+                let mut ends = Ends::draw(&mut arrival, mix);
+                if let Some(inside) = nat.filter(|_| side == Some(Leg::Outside)) {
+                    ends = ends.outside(arrival.serial, inside);
                 }
-                truths.extend(counter.finish(key, &connection, mix));
-                if connection.is_over() {
-                    next = connection.successor(mix);
+                let key = Some(ends.key()).filter(|key| sample.contains(key))?;
+                let mut next = Connection::begin(arrival, ends, mix);
+                let mut truths = Vec::new();
+                while let Some(mut connection) = next.take() {
+                    let mut counter =
+                        TruthCounter::new(&mix.network.routes[connection.route as usize], side, mix.end_ns);
+                    while !connection.is_over() && connection.wake_ns < mix.end_ns {
+                        connection.step(mix, &mut scratch, &mut counter);
+                    }
+                    truths.extend(counter.finish(key, &connection, mix));
+                    if connection.is_over() {
+                        next = connection.successor(mix);
+                    }
                 }
-            }
-            (!truths.is_empty()).then_some(truths)
-        })
+                (!truths.is_empty()).then_some(truths)
+            },
+        )
     }
 }
 
 struct TruthCounter<'a> {
     route: &'a Route,
+    /// The side of the route's NAT whose taps count.
+    side: Option<Leg>,
     end_ns: i64,
     ways: [DirectionTruth; 2],
     seen_ns: Option<(i64, i64)>,
@@ -166,10 +176,11 @@ struct TruthCounter<'a> {
 }
 
 impl<'a> TruthCounter<'a> {
-    fn new(route: &'a Route, end_ns: i64) -> TruthCounter<'a> {
+    fn new(route: &'a Route, side: Option<Leg>, end_ns: i64) -> TruthCounter<'a> {
         let (ways, no) = (Default::default(), [false; 2]);
         TruthCounter {
             route,
+            side,
             end_ns,
             ways,
             seen_ns: None,
@@ -220,7 +231,11 @@ impl Observer for TruthCounter<'_> {
         let (flags, len) = (sent.header.flags, u64::from(sent.header.len));
         self.tried_before_start |= sent.at_ns < 0 && flags.any(Flags::SYN);
         let mut seen = false;
-        for (place, &tap) in leg.taps().iter().enumerate() {
+        // A NAT stands between a direction's two taps.
+        let only = self.side.map(|side| side as u8 ^ sent.sender as u8);
+        for (place, &tap) in
+            leg.taps().iter().enumerate().filter(|(place, _)| only.is_none_or(|only| only == *place as u8))
+        {
             let stamp_ns = leg.stamp_ns(place, sent.at_ns, sent.passed, sent.link);
             let Some(stamp_ns) = stamp_ns.filter(|stamp_ns| (0..self.end_ns).contains(stamp_ns)) else {
                 continue;
@@ -259,8 +274,8 @@ impl Observer for TruthCounter<'_> {
         let in_sequence = len > 0 || flags.any(Flags::SYN | Flags::FIN);
         if sent.lost && in_sequence && leg.hops() > 0 && (0..self.end_ns).contains(&sent.at_ns) {
             match sent.passed {
-                0 => way.lost_before_tap += 1,
-                passed if passed < leg.hops() => way.lost_between_taps += 1,
+                passed if passed <= only.unwrap_or(0) => way.lost_before_tap += 1,
+                passed if passed < leg.hops() && only.is_none() => way.lost_between_taps += 1,
                 _ => way.lost_after_tap += 1,
             }
         }

@@ -69,7 +69,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => recordings.iter().map(|(tap, _)| tap.clone()).collect(),
     };
     let may_be_unwatched = files.is_some() && taps.len() > 1 && !args.complete.is_stated;
-    let settings = Config { shards: DEFAULT_SHARDS, taps, ..args.timeouts.config() };
+    let nats =
+        if files.is_none() { crosstap_traffic::Traffic::new(&args.generate).nats() } else { Vec::new() };
+    let settings = Config { shards: DEFAULT_SHARDS, taps, nats, ..args.timeouts.config() };
     let dir = match args.dir {
         Some(dir) => dir,
         None => tempfile::TempDir::with_prefix("crosstap-demo-")

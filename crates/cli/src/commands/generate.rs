@@ -42,6 +42,11 @@ pub fn run(Args { profile, out, max_size }: Args) -> anyhow::Result<()> {
         fs::create_dir_all(&out).and_then(|()| fs::read_dir(&out)).with_context(|| cannot_write(&out))?;
     ensure!(present.next().is_none(), "{} is not empty", out.display());
 
+    let (path, nats) =
+        (out.join("nats.toml"), Vec::from_iter(traffic.nats().iter().map(crosstap_config::render_nat)));
+    if !nats.is_empty() {
+        fs::write(&path, nats.join("\n")).with_context(|| cannot_write(&path))?;
+    }
     let names = traffic.tap_names();
     let write_tap = |(index, name): (usize, &String)| {
         let path = out.join(format!("{name}.pcap"));

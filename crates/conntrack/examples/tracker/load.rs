@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use crosstap_conntrack::{Rules, Tracker, TrackerOutput, TrackerScratch};
-use crosstap_export::{Exporter, Labels};
+use crosstap_export::{Exporter, Labels, Nats, PrefixGroups};
 use crosstap_feed::{FeedBuilder, Round};
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, Ending, Handshake, LinkBooking, PartialReason, Record, RecordBatch};
@@ -42,6 +42,9 @@ pub struct Args {
     /// Encodes the records and the summaries too, as a worker does.
     #[arg(long)]
     export: bool,
+    /// Does not declare the profile's NATs, which shows what declaring them costs.
+    #[arg(long)]
+    undeclared: bool,
     /// One site of seven is cut off for this long after the warm-up. Its packets then come late, four steps with each.
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     cut: Duration,
@@ -290,11 +293,17 @@ impl Node {
             tracker.set_budget(args.budget.map_or(usize::MAX, |budget| budget.as_u64() as usize));
             Shard { tracker, deltas: VecDeque::new() }
         });
-        let taps = (0..args.profile.taps()).map(|tap| (format!("tap{tap}"), format!("site{}", tap % SITES)));
+        let traffic = Traffic::new(&args.profile);
+        let taps = traffic
+            .tap_names()
+            .into_iter()
+            .zip(0..)
+            .map(|(name, tap)| (name, format!("site{}", tap % SITES)));
+        let nats = Nats::new(if args.undeclared { Vec::new() } else { traffic.nats() });
         Node {
-            exporter: args
-                .export
-                .then(|| Exporter::new(Labels::new(taps.collect(), Default::default()).into())),
+            exporter: args.export.then(|| {
+                Exporter::new(Labels::new(taps.collect(), PrefixGroups::default().with_nats(nats)).into())
+            }),
             rules,
             commit: Micros::from_duration(commit),
             shards: shards.collect(),

@@ -68,8 +68,8 @@ impl Connection {
     fn new(ends: Ends, route: u32, at_ns: i64, phase: Phase, mut random: Random, mix: &Mix) -> Connection {
         let hosts = [Host::draw(CLIENT, &mut random), Host::draw(SERVER, &mut random)];
         let core_ns = mix.network.routes[route as usize].core_ns as u32;
-        let mss =
-            random.pick(&[1460, 1460, 1460, 1452, 1412, 1400, 1360, 1240]) - if ends.ipv6 { 20 } else { 0 };
+        let mss = random.pick(&[1460, 1460, 1460, 1452, 1412, 1400, 1360, 1240])
+            - if ends.is_sent_as_ipv6 { 20 } else { 0 };
         let (mut habits, mut pace, mut loss) = (Habits::default(), Pace::default(), Chance::default());
         if matches!(phase, Phase::Handshake) {
             // Half of the paths lose nothing, and most do not reorder. The factors have mean 1.

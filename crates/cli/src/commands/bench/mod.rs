@@ -73,7 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.packets.map_or(Ok(profile.clone()), |packets| profile.with(&format!("packets={packets}")))?;
     let recordings = agents::generate(&profile);
     let taps = recordings.iter().map(|(tap, _)| tap.clone()).collect();
-    let settings = Config { shards: args.shards, taps, ..Config::default() };
+    let settings = Config {
+        shards: args.shards,
+        taps,
+        nats: crosstap_traffic::Traffic::new(&profile).nats(),
+        ..Config::default()
+    };
     let scratch = tempfile::TempDir::with_prefix("crosstap-bench-").context("no temporary directory")?;
     let dir = args.dir.as_deref().unwrap_or(scratch.path());
     let launch = Launch { workers: Some(args.workers.get()), ..args.memory.launch()? };
