@@ -116,6 +116,7 @@ pub fn run<W: TrackerOutput + Send>(
                 !gap.is_empty()
             });
             return Ok(AnalysisResult {
+                undeclared_nats: Vec::new(),
                 faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
                 taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.counters().clone())).collect(),
                 counters,

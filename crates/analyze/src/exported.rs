@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crosstap_export::summary::NatFinder;
 use crosstap_export::{Exporter, Labels};
 use crosstap_record::{Booking, LinkBooking, RecordBatch, TrackerOutput};
 
@@ -40,6 +41,8 @@ pub fn run(
             index,
             held: RecordBatch::default(),
             exporter: Exporter::new(labels.clone()),
+            labels: &labels,
+            nats: NatFinder::default(),
             records: 0,
             unchecked_rows: 0,
             files: 0,
@@ -48,13 +51,16 @@ pub fn run(
             outcome: Ok(()),
         })
         .collect();
-    let outcome = engine::run(analysis, budget, &mut writers, SinkWriter::end_round)?;
+    let mut outcome = engine::run(analysis, budget, &mut writers, SinkWriter::end_round)?;
+    let mut nats = NatFinder::default();
+    writers.iter().for_each(|writer| nats.merge(&writer.nats, std::convert::identity));
+    outcome.undeclared_nats = nats.declarations(&labels);
     let mut exporter = Exporter::new(labels.clone());
     writers.iter().for_each(|writer| exporter.write(&writer.held));
     let chunks = writers.iter_mut().map(|writer| writer.exporter.cut()).chain([exporter.cut()]);
     destination.write(0, chunks.collect())?;
     if !outcome.gaps.is_empty() {
-        destination.write_gaps(&outcome.gaps, Exporter::new(labels))?;
+        destination.write_gaps(&outcome.gaps, Exporter::new(labels.clone()))?;
     }
     destination.finish()?;
     Ok(outcome)
@@ -64,6 +70,8 @@ struct SinkWriter<'a> {
     index: usize,
     held: RecordBatch,
     exporter: Exporter,
+    labels: &'a Labels,
+    nats: NatFinder,
     records: u64,
     unchecked_rows: usize,
     files: u64,
@@ -102,6 +110,7 @@ impl SinkWriter<'_> {
 impl TrackerOutput for SinkWriter<'_> {
     fn write(&mut self, batch: &RecordBatch) {
         self.records += batch.len() as u64;
+        batch.wide().iter().for_each(|record| self.nats.add_record(record, self.labels));
         if self.records <= HELD_RECORDS {
             return self.held.append(batch);
         }

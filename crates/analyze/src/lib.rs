@@ -28,7 +28,7 @@ pub use crosstap_conntrack::{Rules, Schedule};
 use crosstap_export::{Labels, PrefixGroups};
 use crosstap_feed::ParseCounters;
 use crosstap_packet::TapId;
-use crosstap_record::Record;
+use crosstap_record::{Nat, Record};
 use crosstap_timing::{CaptureTime, SignedMicros};
 pub use destination::RunSink;
 
@@ -72,6 +72,8 @@ pub struct AnalysisResult {
     pub faults: Vec<anyhow::Error>,
     /// The run was told to stop before the end of its input.
     pub stopped: bool,
+    /// What to declare for the NATs that the traffic shows. Only an export, which has the labels, looks for them.
+    pub undeclared_nats: Vec<Nat>,
 }
 
 /// A run that is ready to start. It ends where the longest feed ends.

@@ -26,7 +26,6 @@ pub use directory::{FILE_NAME, TICKET_FILE, create, create_valid_for, remove_tic
 pub use fault::ConfigError;
 pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
 pub use nats::load_nats;
-pub use render::render_nat;
 pub use renewal::{
     ALL_PARTIES, REVOKED_FILE, issue, parties_named, read_revocations, renew, revocations_path,
     write_revocations,

@@ -58,7 +58,7 @@ impl RawNat {
             if !known.is_empty() && !known.contains(&name.get_ref().as_str()) {
                 return Err(ConfigFault::at(name, key, format!("no [[tap]] is named {:?}", name.get_ref())));
             }
-            checked(key, name, check_name)
+            Ok(name.get_ref().clone())
         };
         let taps = |key, list| filled(key, list)?.iter().map(|name| tap(key, name)).collect::<Result<_, _>>();
         let nat64 = |text| match prefix("nat64", text)? {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Config;
 use crate::parse::VERSION;
-use crate::{Config, Nat};
 
 pub(crate) fn render(config: &Config) -> String {
     let [batch, idle_timeout, resume_window, max_skew, max_lag, commit_interval, failure_timeout] = [
@@ -111,25 +111,7 @@ failure-timeout = {failure_timeout}
     for tap in &config.taps {
         text += &format!("\n[[tap]]\nname = {}\nsite = {}\n", quote(&tap.name), quote(&tap.site));
     }
-    config.nats.iter().fold(text, |text, nat| text + "\n" + &render_nat(nat))
-}
-
-/// The table that declares a NAT.
-pub fn render_nat(nat: &Nat) -> String {
-    fn list(key: &str, values: &[impl ToString]) -> String {
-        let values = Vec::from_iter(values.iter().map(|value| quote(&value.to_string())));
-        if values.is_empty() { String::new() } else { format!("{key} = [{}]\n", values.join(", ")) }
-    }
-    [
-        format!("[[nat]]\nname = {}\n", quote(&nat.name)),
-        list("inside", &nat.inside),
-        list("pool", &nat.pool),
-        list("inside-taps", &nat.inside_taps),
-        list("outside-taps", &nat.outside_taps),
-        list("bypass", &nat.bypass),
-        nat.nat64.map(|prefix| format!("nat64 = \"{prefix}\"\n")).unwrap_or_default(),
-    ]
-    .concat()
+    config.nats.iter().fold(text, |text, nat| format!("{text}\n{nat}"))
 }
 
 fn duration(value: Duration) -> String {

@@ -10,7 +10,7 @@ use crate::{Direction, Handshake, Inferred, PartialScope, Path, Record};
 /// What is added to one minute's sums. Its traffic is signed, since later packets can revise a cause of loss.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Booking<'a> {
-    /// The connection so far.
+    /// The connection so far. It may lack its marks, for which `scope` stands.
     pub record: &'a Record,
     /// A time in the minute.
     pub time: CaptureTime,

@@ -1,5 +1,6 @@
 //! A NAT, as the operator declares it.
 
+use std::fmt;
 use std::net::{Ipv4Addr, Ipv6Addr};
 
 use ipnet::{IpNet, Ipv6Net};
@@ -17,6 +18,26 @@ pub struct Nat {
     pub nat64: Option<Ipv6Net>,
     pub inside_taps: Vec<String>,
     pub outside_taps: Vec<String>,
+}
+
+/// Its table in TOML.
+impl fmt::Display for Nat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let texts = |prefixes: &[IpNet]| Vec::from_iter(prefixes.iter().map(IpNet::to_string));
+        writeln!(f, "[[nat]]\nname = {:?}", self.name)?;
+        for (key, list) in [
+            ("inside", &texts(&self.inside)),
+            ("pool", &texts(&self.pool)),
+            ("inside-taps", &self.inside_taps),
+            ("outside-taps", &self.outside_taps),
+            ("bypass", &texts(&self.bypass)),
+        ] {
+            if !list.is_empty() {
+                writeln!(f, "{key} = {list:?}")?;
+            }
+        }
+        self.nat64.iter().try_for_each(|prefix| writeln!(f, "nat64 = \"{prefix}\""))
+    }
 }
 
 /// The IPv4 address that follows a prefix of one of the [`NAT64_LENGTHS`].

@@ -44,6 +44,7 @@ pub use explain::Explanation;
 pub use joined::{JoinLimits, JoinedConnection, OpenPieces, Translation, Unpaired, find_connections};
 pub use load::{latest_minute, reached};
 pub use lookup::{FoundRecords, RecordFilter, find_records};
+pub use nats::undeclared_note;
 pub use pauses::pause_notes;
 pub use query::{By, Query, ReportKind};
 pub use report::{report, report_with_open};

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crosstap_export::summary::{Aggregate, Count, LinkStats, Merge, NatDoubt, NatLink, Summary, Unpaired};
-use crosstap_record::Leg;
+use crosstap_export::summary::{
+    Aggregate, Count, LinkStats, Merge, NatDoubt, NatLink, Summary, TrafficSums, Unpaired, is_much,
+};
+use crosstap_record::{Leg, Nat};
 
 use crate::measures::Cells;
 use crate::text::Value;
@@ -12,6 +14,9 @@ use crate::{By, ReportKind};
 
 /// The columns that only a NAT gives a value.
 pub const NAT_COLUMNS: [&str; 3] = ["nat", "dropped_syns", "paired_pct"];
+
+/// The most declarations that a note shows.
+const MOST_UNDECLARED: usize = 10;
 
 /// The columns that need a connection's outside leg.
 const OF_PATHS: [&str; 9] = [
@@ -97,8 +102,10 @@ pub fn forget_unpaired(cells: &mut Cells, row: &Aggregate) {
         return;
     }
     // Loss between taps is a difference of two legs' sums, and a gap seldom leaves out both.
-    let is_uneven =
-        row.left_out_traffic.sum("packets").unwrap_or(0) > row.traffic.sum("packets").unwrap_or(0) / 100;
+    let size = |sums: &TrafficSums, column| sums.signed_sum(column).map_or(0, |sum| sum.0.unsigned_abs());
+    let left_out =
+        size(&row.left_out_traffic, "lost_between_taps").max(size(&row.left_out_traffic, "lost_after_tap"));
+    let is_uneven = is_much(left_out, size(&row.traffic, "lost_between_taps"));
     let is_unknown = |column: &str| match row.unpaired() {
         Some(Leg::Inside) => true,
         Some(Leg::Outside) => OF_PATHS.contains(&column) || OF_TRAFFIC.contains(&column),
@@ -175,6 +182,19 @@ impl View<'_> {
         }
         notes
     }
+}
+
+/// Says what to declare, on lines of their own. `None` if that is nothing.
+pub fn undeclared_note(nats: &[Nat]) -> Option<String> {
+    let tables = Vec::from_iter(nats.iter().take(MOST_UNDECLARED).map(Nat::to_string));
+    (!nats.is_empty()).then(|| {
+        format!(
+            "{} between the taps, and is not declared. Each connection through it counts twice, and its loss is on no link. \
+             Check these prefixes, which come from a sample, and add this to the configuration or to `analyze --nats`:\n{}",
+            if nats.len() == 1 { "A NAT stands".into() } else { format!("Each of {} NATs stands", nats.len()) },
+            tables.join("\n").trim_end()
+        )
+    })
 }
 
 fn unpaired_note(start: &str, side: Unpaired) -> String {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use crosstap_export::layout::minutes_text;
 use crosstap_export::summary::{Measure, Scope, Summary, Undetermined};
 
+use crate::nats::undeclared_note;
 use crate::view::View;
 use crate::{By, ReportKind};
 
@@ -25,6 +26,8 @@ pub struct Doubts {
     has_acks: bool,
     /// Segments may have been lost on links whose taps cannot place them.
     has_unordered: bool,
+    /// Holds only the sample that shows undeclared NATs.
+    suspects: Summary,
     /// Runs of minutes.
     abandoned: Vec<Range<u64>>,
 }
@@ -37,6 +40,7 @@ impl Doubts {
         self.has_unordered |=
             summary.tables.links.rows().iter().any(|(_, link)| link.doubts.maybe_lost.get() > 0);
         self.has_late_gap |= summary.tables.absences.rows().iter().any(|(_, absence)| absence.is_late);
+        self.suspects.merge_suspects(summary);
         self.precedes_version_5 |= summary.tables.precedes_version_5;
         if summary.is_abandoned {
             let start = self.abandoned.pop_if(|last| last.end == minute).map_or(minute, |last| last.start);
@@ -137,6 +141,7 @@ impl Doubts {
             }
         };
         note(self.has_version_1, version_1);
+        notes.extend(undeclared_note(&self.suspects.undeclared_nats()));
         notes
     }
 }

@@ -74,17 +74,19 @@ impl ReportTable {
             .count()
     }
 
-    /// Each note begins a line with `prefix`.
+    /// Each note begins a line with `prefix`. Its further lines stay as they are.
     pub fn print_notes(&self, mut out: impl Write, prefix: &str, width: Option<usize>) -> io::Result<()> {
         for note in &self.notes {
-            let mut line = prefix.to_owned();
-            for word in Value::Text(note.clone()).for_table().split_inclusive(' ') {
+            let (mut line, mut lines) = (prefix.to_owned(), note.lines());
+            for word in Value::Text(lines.next().unwrap_or_default().into()).for_table().split_inclusive(' ')
+            {
                 if width.is_some_and(|width| line.len() + word.trim_end().len() > width) {
                     writeln!(out, "{}", std::mem::take(&mut line).trim_end())?;
                 }
                 line.push_str(word);
             }
             writeln!(out, "{line}")?;
+            lines.try_for_each(|line| writeln!(out, "{}", Value::Text(line.into()).for_table()))?;
         }
         Ok(())
     }

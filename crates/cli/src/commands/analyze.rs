@@ -15,6 +15,7 @@ use crosstap_analyze::{
 };
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
 use crosstap_export::Labels;
+use crosstap_export::summary::NatFinder;
 use crosstap_feed::ParseCounters;
 use crosstap_record::Record;
 use crosstap_report::text::{RecordPrinter, TextFormat};
@@ -112,14 +113,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         let mut printer = RecordPrinter::new(BufWriter::with_capacity(1 << 16, stdout()), args.format)?;
         printer.fit(output::screen_width());
+        let mut nats = NatFinder::default();
         let outcome = analysis.for_each(|record| {
+            nats.add_record(record, &labels);
             let leg = labels.leg_of(record).map(|leg| Record { nat: Some(leg), ..record.clone() });
             printer.print(leg.as_ref().unwrap_or(record), &labels).map_err(output_error)
         })?;
         printer.finish().map_err(output_error)?;
-        outcome
+        AnalysisResult { undeclared_nats: nats.declarations(&labels), ..outcome }
     };
     print_counters(&outcome, args.out.as_deref());
+    crosstap_report::undeclared_note(&outcome.undeclared_nats).inspect(|note| eprintln!("{note}"));
     let mut problems: Vec<_> = outcome.faults.iter().map(|fault| format!("{fault:#}")).collect();
     problems.extend(outcome.stopped.then(|| "stopped by a signal before the end of the input".into()));
     if !problems.is_empty() {

@@ -43,7 +43,7 @@ pub fn run(Args { profile, out, max_size }: Args) -> anyhow::Result<()> {
     ensure!(present.next().is_none(), "{} is not empty", out.display());
 
     let (path, nats) =
-        (out.join("nats.toml"), Vec::from_iter(traffic.nats().iter().map(crosstap_config::render_nat)));
+        (out.join("nats.toml"), Vec::from_iter(traffic.nats().iter().map(ToString::to_string)));
     if !nats.is_empty() {
         fs::write(&path, nats.join("\n")).with_context(|| cannot_write(&path))?;
     }

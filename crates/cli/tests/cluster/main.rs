@@ -27,6 +27,7 @@ mod missing_taps;
 mod monitoring;
 mod moved_sink;
 mod names;
+mod nats;
 mod packaging;
 mod packets;
 mod privacy;

@@ -1,6 +1,6 @@
 //! Declarations of NATs.
 
-use crosstap_config::{load_nats, render_nat};
+use crosstap_config::{Nat, load_nats};
 
 const SOUND: &str = r#"[[nat]]
 name = "east"
@@ -16,7 +16,7 @@ fn load(text: &str) -> Result<String, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(file.path(), text).unwrap();
     let nats = load_nats(file.path()).map_err(|error| error.to_string())?;
-    Ok(nats.iter().map(render_nat).collect())
+    Ok(nats.iter().map(Nat::to_string).collect())
 }
 
 #[test]

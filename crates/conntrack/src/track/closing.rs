@@ -200,7 +200,9 @@ mod tests {
         }
 
         fn book(&mut self, booking: &Booking) {
-            self.bookings.push(format!("{booking:?}"));
+            let (partial_reasons, missing_taps) = Default::default();
+            let record = &Record { partial_reasons, missing_taps, ..booking.record.clone() };
+            self.bookings.push(format!("{:?}", Booking { record, ..*booking }));
         }
     }
 

@@ -20,6 +20,8 @@ pub struct Nats {
 const SUBSCRIBER: u32 = 0;
 /// Its traffic with a subscriber does not leave by the pool.
 const UNTRANSLATED: u32 = 1;
+/// It lies in the NAT64's prefix, which a carrier may take from the range of its subscribers.
+const EMBEDDED: u32 = 2;
 
 impl Nats {
     pub fn new(declared: Vec<Nat>) -> Nats {
@@ -30,7 +32,10 @@ impl Nats {
             AddressMap::of_prefixes(declared.iter().zip(0..).flat_map(|(nat, id)| each(&nat.pool, id)));
         let sides = declared.iter().map(|nat| {
             let untranslated = each(&nat.bypass, UNTRANSLATED).chain(each(&nat.pool, UNTRANSLATED));
-            AddressMap::of_prefixes(untranslated.chain(each(&nat.inside, SUBSCRIBER)))
+            let nat64 = nat.nat64.map(IpNet::V6);
+            AddressMap::of_prefixes(
+                untranslated.chain(each(&nat.inside, SUBSCRIBER)).chain(each(nat64.as_slice(), EMBEDDED)),
+            )
         });
         Nats { pools, sides: sides.collect(), declared }
     }
@@ -46,8 +51,8 @@ impl Nats {
         for nat in seen_inside {
             let sides = &self.sides[usize::from(nat)];
             let (end, far) = match (sides.get(ends[0]), sides.get(ends[1])) {
-                (Some(SUBSCRIBER), None) => (End::Client, ends[1]),
-                (None, Some(SUBSCRIBER)) => (End::Server, ends[0]),
+                (Some(SUBSCRIBER), None | Some(EMBEDDED)) => (End::Client, ends[1]),
+                (None | Some(EMBEDDED), Some(SUBSCRIBER)) => (End::Server, ends[0]),
                 (Some(SUBSCRIBER), Some(_)) | (Some(_), Some(SUBSCRIBER)) => return None,
                 _ => continue,
             };

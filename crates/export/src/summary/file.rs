@@ -63,6 +63,7 @@ struct NewestTables<'a> {
     nats: &'a [u8],
     nat_taps: &'a [u8],
     paired: &'a [u8],
+    suspects: &'a [u8],
 }
 
 /// A row that later versions store as version 3 did, with more after it.
@@ -214,8 +215,9 @@ impl Summary {
         add_rows(&mut self.tables.drops, contents.later.drops, &ids)?;
         add_rows(&mut self.tables.nats, contents.newest.nats, &ids)?;
         add_rows(&mut self.tables.nat_taps, contents.newest.nat_taps, &ids)?;
+        let own = |place| ids.get(place as usize).copied().unwrap_or(NO_NAME);
+        self.tables.suspects.add_encoded(contents.newest.suspects, own).map_err(FormatError::damaged)?;
         if wanted.links || is_wanted(Scope::Group as usize) {
-            let own = |place| ids.get(place as usize).copied().unwrap_or(NO_NAME);
             self.tables.paired.add_encoded(contents.newest.paired, own).map_err(FormatError::damaged)?;
         }
         contents.later.pauses.iter().for_each(|pauses| self.tables.pauses.merge(pauses));
@@ -283,6 +285,7 @@ pub(super) fn encode(
     let nats = encode_rows(&tables.nats, &mut used, |_| ());
     let nat_taps = encode_rows(&tables.nat_taps, &mut used, |_| ());
     let paired = tables.paired.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
+    let suspects = tables.suspects.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
     let mut revisions = Revisions::default();
     revisions.merge(&tables.revisions, |key| used.key(key));
     let revisions = postcard::to_stdvec(&revisions).expect(PLAIN_DATA);
@@ -314,6 +317,7 @@ pub(super) fn encode(
             nats: &nats,
             nat_taps: &nat_taps,
             paired: &paired,
+            suspects: &suspects,
         },
         version: VERSION,
     };

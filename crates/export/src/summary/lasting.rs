@@ -4,7 +4,7 @@
 use crosstap_record::{Bare, Booking, End, Leg};
 use smallvec::SmallVec;
 
-use super::nats::{LegBooking, PairedSample, Part};
+use super::nats::{LegBooking, NatFinder, PairedSample, Part};
 use super::round_trips::Timed;
 use super::tallies::Tallies;
 use super::{
@@ -20,6 +20,7 @@ pub struct Lasting {
     round_trips: [SummaryTable<RoundTrips>; SCOPES],
     systems: SummaryTable<Aggregate>,
     paired: PairedSample,
+    suspects: NatFinder,
 }
 
 impl Lasting {
@@ -32,6 +33,10 @@ impl Lasting {
         meanwhile();
         self.victims.add(booking, [ends[1]]);
         if let Some(timed) = Timed::of(booking) {
+            // Only one of a connection's counts has its round trips.
+            if booking.counted.is_some_and(|opening| opening.rtt_min_us.is_some()) {
+                self.suspects.add_counted(booking.record, labels);
+            }
             each_place(booking, labels, |scope, name| {
                 self.round_trips[scope as usize].row((name, NO_NAME)).add(&timed)
             });
@@ -69,7 +74,7 @@ impl Lasting {
             });
         }
         self.book_legs_systems(booking, labels);
-        self.paired.add(booking, labels);
+        self.paired.add_leg(booking, labels);
         booking.add_to(self.servers.row(address), booking.servers_part(), 1);
     }
 
@@ -103,6 +108,7 @@ impl Lasting {
             + self.victims.memory_bytes()
             + self.systems.memory_bytes()
             + self.paired.memory_bytes()
+            + self.suspects.memory_bytes()
             + timed_rows * RoundTrips::USUAL_HEAP_BYTES
     }
 
@@ -110,7 +116,7 @@ impl Lasting {
         self.tallies.settle(&mut self.servers);
         (tables.servers, tables.victims) = (self.servers, self.victims);
         (tables.round_trips, tables.systems) = (self.round_trips, self.systems);
-        tables.paired = self.paired;
+        (tables.paired, tables.suspects) = (self.paired, self.suspects);
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) use gaps::GapMinutes;
 pub use health::{TapHealth, drops_file, health_file};
 pub use links::{LinkStats, Segments, Stops};
 pub use names::{NO_NAME, NameId, NameTable, RowKey};
-pub use nats::{LegBalance, NatDoubt, NatLink, Unpaired};
+pub use nats::{LegBalance, NatDoubt, NatFinder, NatLink, Unpaired};
 use nats::{NatSums, NatTap, PairedSample};
 pub(crate) use paused_minutes::PausedMinutes;
 pub use pauses::{PausedShard, PausedSpell, Pauses};
@@ -136,6 +136,7 @@ pub struct SummaryTables {
     /// By NAT and tap.
     nat_taps: SummaryTable<NatTap>,
     paired: PairedSample,
+    suspects: NatFinder,
     /// They are no part of this summary's own sums.
     revisions: Revisions,
     /// Some of its traffic is from before version 5, which had no [`TrafficSums::unjudged_packets`].
@@ -205,6 +206,7 @@ impl Summary {
         self.tables.nats.merge(&other.tables.nats, own);
         self.tables.nat_taps.merge(&other.tables.nat_taps, own);
         self.tables.paired.merge(&other.tables.paired, own);
+        self.tables.suspects.merge(&other.tables.suspects, own);
         self.tables.health.merge(&other.tables.health, own);
         self.tables.absences.merge(&other.tables.absences, own);
         self.tables.drops.merge(&other.tables.drops, own);

@@ -104,8 +104,11 @@ const BOTH: [bool; 2] = [true; 2];
 /// Some `columns` of each row.
 async fn ask(fixture: &Fixture, kind: ReportKind, question: &str, columns: &str) -> Value {
     let rows = fixture.report(kind, &options(question)).await;
+    let whole = |cell: &Value| {
+        cell.as_f64().filter(|own| own.fract() == 0.0).map_or(cell.clone(), |own| json!(own as i64))
+    };
     rows.iter()
-        .map(|row| columns.split(' ').map(|name| row.get(name).expect(name).clone()).collect::<Value>())
+        .map(|row| columns.split(' ').map(|name| whole(row.get(name).expect(name))).collect::<Value>())
         .collect()
 }
 
@@ -284,7 +287,7 @@ async fn without_inside_legs_no_connection_is_said_to_be_absent() {
 #[tokio::test]
 async fn a_gap_on_one_side_is_not_charged_to_the_nat() {
     let fixture = sink_of(100, |number, [inside, _]| {
-        if number < 8 {
+        if number < 9 {
             inside.partial_reasons.insert(PartialReason::TapGap);
             inside.missing_taps.push(INSIDE);
         }
@@ -294,7 +297,7 @@ async fn a_gap_on_one_side_is_not_charged_to_the_nat() {
     assert_eq!(ask(&fixture, ReportKind::Links, INBOUND, "lost_between_taps").await, json!([[null]]));
     assert_eq!(
         ask(&fixture, ReportKind::Loss, "--by total", "connections partial lost_between_taps").await,
-        json!([[92, 8, null]])
+        json!([[91, 9, null]])
     );
     assert!(notes(&fixture, ReportKind::Links, "").await.contains("What NAT cgn drops"));
 }

@@ -169,7 +169,12 @@ async fn autonomous_systems_have_the_rows_of_groups_with_the_same_prefixes() {
     let fixture = Fixture { labels, ..Fixture::empty() };
     fixture.publish(&fixture.commits().concat()).await;
     for kind in [ReportKind::Loss, ReportKind::Handshakes, ReportKind::Asymmetry] {
-        let mut groups = fixture.report(kind, &options("--by group --established")).await;
+        let of_groups = async |question| {
+            let mut rows = fixture.report(kind, &options(question)).await;
+            rows.iter_mut().for_each(|row| _ = row.as_object_mut().unwrap().remove("paired_pct"));
+            rows
+        };
+        let mut groups = of_groups("--by group --established").await;
         assert_eq!(groups.len(), 3);
         for row in &mut groups {
             row["asn"] =
@@ -178,7 +183,7 @@ async fn autonomous_systems_have_the_rows_of_groups_with_the_same_prefixes() {
         assert_eq!(fixture.report(kind, &options("--by asn --established")).await, groups);
         assert_eq!(
             fixture.report(kind, &options("--asn AS64500 --by minute")).await,
-            fixture.report(kind, &options("--group 64500 --by minute")).await
+            of_groups("--group 64500 --by minute").await
         );
     }
 }

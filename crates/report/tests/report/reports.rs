@@ -168,6 +168,7 @@ const MISSING_COLUMNS: usize = 4;
 fn has_own_tests(column: &str) -> bool {
     column.contains("rtt_p")
         || ["two_clocks_pct", "missed_bytes", "missed_pct", "sampled_pct"].contains(&column)
+        || ["nat", "dropped_syns", "paired_pct"].contains(&column)
 }
 
 /// Compares the columns that `expected` has, and ignores the order of rows.

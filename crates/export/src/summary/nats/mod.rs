@@ -4,16 +4,19 @@
 //! a difference of sums (`sums`, `links`), and what needs the legs side by side comes from a sample (`sample`).
 
 mod balance;
+mod hash_sample;
 mod links;
 mod sample;
 mod share;
 mod sums;
+mod undeclared;
 
 pub use balance::{LegBalance, Unpaired};
 pub use links::{NatDoubt, NatLink};
 pub(super) use sample::PairedSample;
 pub(super) use share::{LegBooking, Part};
 pub(super) use sums::{NatSums, NatTap};
+pub use undeclared::NatFinder;
 
 /// Positions of the two directions at a NAT.
 const OUTBOUND: usize = 0;

@@ -1,7 +1,6 @@
 //! A sample of established connections that has both legs of each, although different nodes took them.
 //!
-//! Both legs have the same far end and initial sequence numbers. The sample holds the legs whose hash of those is low
-//! enough, and halves that bound whenever it is full. So samples merge, and a small one is of everything.
+//! Both legs have the same far end and initial sequence numbers, so a hash of those picks both or neither.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -11,15 +10,13 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
 use super::LegBooking;
+use super::hash_sample::{HashSample, Sampled};
 use super::share::change;
 use crate::Labels;
 use crate::summary::{Aggregate, Count, NO_NAME, NameId, Scope, Summary};
 
-/// The most legs that a worker holds for a minute, and that a merged sample has.
-const WRITTEN_LEGS: usize = 1 << 13;
-const MERGED_LEGS: usize = 1 << 15;
-/// Enough to keep a full sample's hashes apart after 20 halvings, as over a month at full load.
-const HASH_BITS: u32 = 56;
+/// The most legs that a worker holds for a minute.
+const MOST_WRITTEN: usize = 1 << 13;
 /// Fewer pairs give no estimate.
 const LEAST_PAIRS: u64 = 30;
 /// A group's paths are unknown if fewer of its sampled legs have a partner.
@@ -27,24 +24,25 @@ const LEAST_PAIRED_RATIO: f64 = 0.99;
 /// An estimate's bounds are this many standard deviations from it.
 const DEVIATIONS: f64 = 3.0;
 
-#[derive(Default)]
-pub struct PairedSample {
-    /// How often the bound has been halved.
-    halvings: u32,
-    /// A connection whose count is replaced is here several times, with signs.
-    legs: Vec<SampledLeg>,
-}
+pub type PairedSample = HashSample<SampledLeg>;
 
-/// Fields and their order are part of the file format.
+/// A connection whose count is replaced has several, with signs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct SampledLeg {
-    hash: u64,
+pub struct SampledLeg {
     nat: NameId,
     leg: Leg,
     /// The group that has it without its outside leg.
     group: NameId,
     count: i32,
     asymmetric: i32,
+}
+
+impl Sampled for SampledLeg {
+    const MOST_MERGED: usize = 1 << 15;
+
+    fn renamed(self, name: &mut impl FnMut(NameId) -> NameId) -> SampledLeg {
+        SampledLeg { nat: name(self.nat), group: name(self.group), ..self }
+    }
 }
 
 /// Counts of sampled connections.
@@ -59,7 +57,7 @@ struct Pairs {
 
 impl PairedSample {
     #[inline]
-    pub fn add(&mut self, booking: &LegBooking, labels: &Labels) {
+    pub fn add_leg(&mut self, booking: &LegBooking, labels: &Labels) {
         let (whole, leg, record) = (booking.whole, booking.leg, booking.whole.record);
         let Some((opening, count)) = change(whole).filter(|(opening, _)| !opening.handshake.is_attempt())
         else {
@@ -70,109 +68,43 @@ impl PairedSample {
             return;
         }
         let far = if leg.end == End::Client { booking.share.server } else { booking.share.client };
-        let hash = hash(far.ip(), far.port(), [client_isn, server_isn]);
-        if self.holds(hash) {
-            let (count, group) = (count as i32, booking.subscribers_group(labels).unwrap_or(NO_NAME));
-            let (nat, asymmetric) =
-                (labels.nat(leg.nat).name, count * i32::from(opening.path == Path::Asymmetric));
-            self.legs.push(SampledLeg { hash, nat, leg: leg.leg, group, count, asymmetric });
-            self.limit(WRITTEN_LEGS);
-        }
-    }
-
-    #[inline]
-    fn holds(&self, hash: u64) -> bool {
-        hash >> HASH_BITS.saturating_sub(self.halvings) == 0
-    }
-
-    #[inline]
-    fn limit(&mut self, most: usize) {
-        while self.legs.len() > most {
-            self.halve_to(self.halvings + 1);
-            // Equal hashes cannot be halved.
-            self.legs.truncate(if self.halvings > HASH_BITS { 0 } else { usize::MAX });
-        }
-    }
-
-    fn halve_to(&mut self, halvings: u32) {
-        if halvings > self.halvings {
-            self.halvings = halvings;
-            let mut legs = std::mem::take(&mut self.legs);
-            legs.retain(|leg| self.holds(leg.hash));
-            self.legs = legs;
-        }
-    }
-
-    /// `own` turns the other's names into this one's.
-    pub fn merge(&mut self, other: &PairedSample, mut own: impl FnMut(NameId) -> NameId) {
-        self.halve_to(other.halvings.min(HASH_BITS));
-        for leg in &other.legs {
-            if self.holds(leg.hash) {
-                self.legs.push(SampledLeg { nat: own(leg.nat), group: own(leg.group), ..*leg });
-            }
-        }
-        self.limit(MERGED_LEGS);
-    }
-
-    /// Each leg has the step from the last hash to its own. `place` gives a name's number in the file.
-    pub fn encode(&self, mut place: impl FnMut(NameId) -> NameId) -> postcard::Result<Vec<u8>> {
-        if self.legs.is_empty() && self.halvings == 0 {
-            return Ok(Vec::new());
-        }
-        let (mut legs, mut last) = (self.sorted(), 0);
-        for leg in &mut legs {
-            (leg.hash, last) = (leg.hash - last, leg.hash);
-            (leg.nat, leg.group) = (place(leg.nat), place(leg.group));
-        }
-        postcard::to_stdvec(&(self.halvings, legs))
-    }
-
-    pub fn add_encoded(&mut self, bytes: &[u8], own: impl FnMut(NameId) -> NameId) -> postcard::Result<()> {
-        if !bytes.is_empty() {
-            let (halvings, mut legs): (u32, Vec<SampledLeg>) = postcard::from_bytes(bytes)?;
-            let mut last = 0u64;
-            for leg in &mut legs {
-                last = last.wrapping_add(leg.hash);
-                leg.hash = last;
-            }
-            self.merge(&PairedSample { halvings, legs }, own);
-        }
-        Ok(())
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.legs.capacity() * size_of::<SampledLeg>()
+        self.add(hash(far.ip(), far.port(), [client_isn, server_isn]), MOST_WRITTEN, || SampledLeg {
+            nat: labels.nat(leg.nat).name,
+            leg: leg.leg,
+            group: booking.subscribers_group(labels).unwrap_or(NO_NAME),
+            count: count as i32,
+            asymmetric: count as i32 * i32::from(opening.path == Path::Asymmetric),
+        });
     }
 
     /// The legs in order, each with the sum of its counts.
-    fn sorted(&self) -> Vec<SampledLeg> {
-        let mut legs = self.legs.clone();
-        legs.sort_unstable();
-        legs.dedup_by(|next, leg| {
+    fn summed(&self) -> Vec<(u64, SampledLeg)> {
+        let mut legs = self.sorted();
+        legs.dedup_by(|(next_hash, next), (hash, leg)| {
             let is_same =
-                (next.hash, next.nat, next.leg, next.group) == (leg.hash, leg.nat, leg.leg, leg.group);
+                (*next_hash, next.nat, next.leg, next.group) == (*hash, leg.nat, leg.leg, leg.group);
             if is_same {
                 leg.count = leg.count.saturating_add(next.count);
                 leg.asymmetric = leg.asymmetric.saturating_add(next.asymmetric);
             }
             is_same
         });
-        legs.retain(|leg| (leg.count, leg.asymmetric) != (0, 0));
+        legs.retain(|(_, leg)| leg.count != 0);
         legs
     }
 
     /// The sampled connections by their NAT, and by their subscriber's group. Legs with a rival are in no pair.
     fn pairs(&self) -> [foldhash::HashMap<NameId, Pairs>; 2] {
         let [mut nats, mut groups] = <[foldhash::HashMap<NameId, Pairs>; 2]>::default();
-        for alike in self.sorted().chunk_by(|one, other| (one.hash, one.nat) == (other.hash, other.nat)) {
-            for leg in alike {
+        for alike in self.summed().chunk_by(|one, other| (one.0, one.1.nat) == (other.0, other.1.nat)) {
+            for (_, leg) in alike {
                 for pairs in [nats.entry(leg.nat).or_default(), groups.entry(leg.group).or_default()] {
                     pairs.legs[leg.leg as usize] += u64::from(leg.count.max(0).cast_unsigned());
                 }
             }
             if let [
-                inside @ SampledLeg { leg: Leg::Inside, count: 1, .. },
-                outside @ SampledLeg { leg: Leg::Outside, count: 1, .. },
+                (_, inside @ SampledLeg { leg: Leg::Inside, count: 1, .. }),
+                (_, outside @ SampledLeg { leg: Leg::Outside, count: 1, .. }),
             ] = alike
             {
                 for pairs in [nats.entry(inside.nat).or_default(), groups.entry(inside.group).or_default()] {
@@ -192,7 +124,6 @@ fn hash(address: IpAddr, port: u16, isns: [u32; 2]) -> u64 {
     };
     let seed = u64::from(isns[0]) << u32::BITS | u64::from(isns[1]);
     XxHash64::oneshot(seed, &(address.rotate_left(u16::BITS) ^ u128::from(port)).to_le_bytes())
-        >> (u64::BITS - HASH_BITS)
 }
 
 impl Pairs {
