@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file};
-use crosstap_record::{Fate, LinkBooking, Passage, Record, TrackerOutput};
+use crosstap_export::{Exporter, Labels, Nats, PrefixGroups, TapHealth, health_file};
+use crosstap_record::{Direction, Fate, Handshake, LinkBooking, Nat, Passage, Record, TrackerOutput};
 use crosstap_sink::Sink;
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::{MICROSECOND, MINUTE, SECOND};
@@ -20,7 +20,23 @@ async fn it_needs_the_password_names_no_address_and_has_what_the_rules_use() {
     let minute = crosstap_host::clock::wall_time().as_capture().floor(MINUTE) - 2 * MINUTE;
     let mut taps = RecordMaker::new(5, 140).tap_names_and_sites();
     taps[0].0 = "a\"b\\".into();
-    let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
+    let nat = Nat {
+        inside: vec!["240.0.0.0/32".parse().unwrap()],
+        inside_taps: vec![taps[2].0.clone()],
+        outside_taps: vec![taps[3].0.clone()],
+        ..Nat::default()
+    };
+    let mut exporter =
+        Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default().with_nats(Nats::new(vec![nat])))));
+    exporter.push_whole(&Record {
+        client: ([240, 0, 0, 0], 40_000).into(),
+        server: ([192, 0, 2, 1], 443).into(),
+        last_seen: minute,
+        handshake: Handshake::Unanswered,
+        c2s: Direction { packets: 1, taps: [2][..].into(), ..Direction::default() },
+        s2c: Direction::default(),
+        ..server.records.iter().find(|record| record.partial_scope().is_none()).unwrap().clone()
+    });
     let whole = server.records.iter().filter(|record| record.partial_scope().is_none());
     for (record, time) in whole.zip([minute - MICROSECOND, minute].into_iter().cycle()) {
         let record = &Record { first_seen: time, last_seen: time, ..record.clone() };
