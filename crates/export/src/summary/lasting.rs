@@ -2,15 +2,13 @@
 //! taps, so they outgrow their room and are encoded many times before that.
 
 use crosstap_record::{Bare, Booking, End, Leg};
-use smallvec::SmallVec;
 
 use super::nats::{LegBooking, NatFinder, PairedSample, Part};
 use super::round_trips::Timed;
+use super::scope::each_place;
 use super::tallies::Tallies;
-use super::{
-    Aggregate, NO_NAME, NameId, RoundTrips, SCOPES, Scope, Servers, SummaryTable, SummaryTables, Victims,
-};
-use crate::labels::{Labels, NameIds};
+use super::{Aggregate, NO_NAME, RoundTrips, SCOPES, Servers, SummaryTable, SummaryTables, Victims};
+use crate::labels::Labels;
 
 #[derive(Default)]
 pub struct Lasting {
@@ -117,30 +115,5 @@ impl Lasting {
         (tables.servers, tables.victims) = (self.servers, self.victims);
         (tables.round_trips, tables.systems) = (self.round_trips, self.systems);
         (tables.paired, tables.suspects) = (self.paired, self.suspects);
-    }
-}
-
-/// Visits the total, and once each tap, site and group of the booking.
-#[inline]
-pub(super) fn each_place(booking: &Booking, labels: &Labels, mut visit: impl FnMut(Scope, NameId)) {
-    each_tap_and_site(booking, labels, &mut visit);
-    labels
-        .groups()
-        .of_either([booking.client.ip(), booking.server.ip()])
-        .for_each(|group| visit(Scope::Group, group));
-}
-
-/// The same without the groups.
-#[inline(always)]
-pub(super) fn each_tap_and_site(booking: &Booking, labels: &Labels, mut visit: impl FnMut(Scope, NameId)) {
-    visit(Scope::Total, NO_NAME);
-    let ([c2s, s2c], mut sites) = (booking.taps, SmallVec::<[NameId; 8]>::new());
-    for &tap in c2s.iter().chain(s2c.iter().filter(|tap| !c2s.contains(tap))) {
-        let NameIds { tap, site } = labels.name_ids(tap);
-        visit(Scope::Tap, tap);
-        if !sites.contains(&site) {
-            sites.push(site);
-            visit(Scope::Site, site);
-        }
     }
 }

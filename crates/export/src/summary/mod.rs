@@ -25,6 +25,7 @@ mod round_trips;
 mod routes;
 mod rows;
 mod sampled_share;
+mod scope;
 mod servers;
 mod summariser;
 mod table;
@@ -54,31 +55,14 @@ pub use revisions::Revisions;
 pub use round_trips::{Histogram, RoundTrips};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined, Unsure, is_much};
 pub use sampled_share::SampledShare;
+use scope::SCOPES;
+pub use scope::Scope;
 pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
 pub use table::SummaryTable;
 pub use victims::{PREFIX_BITS, Victim, Victims};
 
 use crate::Problem;
-
-/// What the rows of a table of [`Aggregate`]s stand for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-pub enum Scope {
-    Total,
-    /// The connections that a tap saw; of their traffic, only the directions that it saw.
-    Tap,
-    /// Like `Tap`, for a site's taps together.
-    Site,
-    /// A tap that saw the client's packets, and one that saw the server's.
-    Pair,
-    /// The connections with an endpoint in a prefix group.
-    Group,
-    /// The connections with an endpoint in an autonomous system. The key holds its number, and no name.
-    System,
-}
-
-/// The scopes whose keys are names.
-const SCOPES: usize = 5;
 
 /// Which tables to read from files.
 #[derive(Clone, Copy, Debug)]

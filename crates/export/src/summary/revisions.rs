@@ -7,8 +7,8 @@ use std::ops::Range;
 use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path};
 use serde::{Deserialize, Serialize};
 
-use super::lasting::each_place;
 use super::nats::LegBooking;
+use super::scope::each_place;
 use super::{Count, NO_NAME, NameId, RowKey, Scope, Summary, Unsure};
 use crate::Labels;
 use crate::layout::minute_of;

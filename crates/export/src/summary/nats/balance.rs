@@ -74,7 +74,7 @@ impl Aggregate {
     }
 
     #[inline]
-    pub(in crate::summary) fn add_legs(&mut self, balance: &LegBalance) {
+    pub(crate) fn add_legs(&mut self, balance: &LegBalance) {
         self.legs.get_or_insert_default().merge(balance);
     }
 }

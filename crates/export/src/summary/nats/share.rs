@@ -9,7 +9,7 @@ use crosstap_record::{Booking, End, Leg, NatLeg, Opening, PartialScope, Path, Rt
 
 use super::LegBalance;
 use crate::labels::Labels;
-use crate::summary::lasting::each_tap_and_site;
+use crate::summary::scope::each_tap_and_site;
 use crate::summary::{Aggregate, Count, NameId, Scope};
 
 /// A booking of one leg.

@@ -62,7 +62,7 @@ impl NatFinder {
 
     /// Takes a connection that is no leg, when it is counted.
     #[inline(always)]
-    pub(in crate::summary) fn add_counted(&mut self, record: &Record, labels: &Labels) {
+    pub(crate) fn add_counted(&mut self, record: &Record, labels: &Labels) {
         self.add_within(record, MOST_WRITTEN, labels);
     }
 
