@@ -14,7 +14,7 @@ use super::capture_way::{WayReport, is_time_for_xdp};
 use super::crew::Crew;
 use crate::shared::{Delivery, SharedTap};
 
-/// A round of this many frames gets the crew's help. That is 3 M frames a second, or a backlog.
+/// A rushed round of this many frames gets the crew's help.
 const CREW_FRAMES: usize = 16_384;
 
 /// A [`LiveFeed`] with real clocks, which delivers to the tap's buffer.
@@ -203,7 +203,8 @@ pub fn capture(
         let round = next_round.take().unwrap_or_else(|| interface.poll())?;
         // The interface's own watermark cannot follow a clock that has been set back.
         let is_set_back = round.watermark > wall_time().as_capture() + slicing.max_skew;
-        match crew.as_ref().filter(|_| round.frame_count() >= CREW_FRAMES && !is_set_back) {
+        match crew.as_ref().filter(|_| round.is_rushed && round.frame_count() >= CREW_FRAMES && !is_set_back)
+        {
             Some(crew) => {
                 let poll = || interface.poll_with(|jobs| crew.for_each(jobs, |job| job.run()));
                 next_round = Some(crew.beside(|| tap.handle_round(&round, Some(crew)), poll));

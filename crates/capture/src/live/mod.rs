@@ -176,7 +176,7 @@ impl Interface {
         Ok(())
     }
 
-    /// Waits at most 40 ms and returns the next round, whose watermark moves on a quiet interface too.
+    /// Waits at most 100 ms and returns the next round, whose watermark moves on a quiet interface too.
     /// A removed interface gives its remaining frames, then [`CaptureFault::InterfaceRemoved`].
     /// Earlier rounds may still be in use, but the rings have that much less room until they are dropped.
     pub fn poll(&mut self) -> Result<PollRound, CaptureError> {
@@ -190,7 +190,10 @@ impl Interface {
     ) -> Result<PollRound, CaptureError> {
         let mut list = self.release();
         let has_backlog = self.progress().any(|progress| progress.has_backlog);
-        self.pace.begin_round(has_backlog, || self.xdp.as_ref().ok().map(Xdp::new_frames));
+        self.pace.begin_round(has_backlog, |time| match &self.xdp {
+            Ok(xdp) => xdp.alarm.sleep(time),
+            Err(_) => std::thread::sleep(time),
+        });
 
         // The clock is read first: the counters then tell of every loss before the watermark.
         let now_ns = wall_clock_ns();
@@ -200,7 +203,7 @@ impl Interface {
         let (lost, moved) = self.collect(now_ns, &run_all);
         let mut dropped = dropped + lost;
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
-        self.pace.end_round(list.len());
+        let is_rushed = self.pace.end_round(list.len());
         self.segment_sizes.collect(given_ns, wall_clock_ns);
         // SAFETY: the ring has found the frame, and holds its slot until this round is dropped.
         let data = |frame: &WaitingFrame| unsafe {
@@ -241,7 +244,7 @@ impl Interface {
         let rings = Arc::clone(&self.memories);
         let frames = Arc::new(RingFrames { list, rings, link_type: self.link_type });
         self.given.push_back((Arc::clone(&frames), self.watermark_ns));
-        Ok(PollRound { gap_until, dropped, is_up, has_lro, moved, frames, watermark })
+        Ok(PollRound { gap_until, dropped, is_up, has_lro, is_rushed, moved, frames, watermark })
     }
 
     /// Gives the kernel the slots of the rounds that have been dropped. Returns one's list, for its memory.

@@ -19,7 +19,7 @@ use super::pace::Pace;
 use super::path::{self, CapturePath, NoXdp};
 use super::ring::Ring;
 use super::socket::{self, Socket};
-use super::{Interface, InterfaceOptions, filter, xdp};
+use super::{Interface, InterfaceOptions, filter};
 use crate::{CaptureError, CaptureFault};
 
 /// Beside XDP, the ring for what the host sends is so many times smaller than the pool.
@@ -109,7 +109,7 @@ impl Interface {
         memories.extend(xdp.iter().map(|xdp| Arc::clone(&xdp.memory)));
         let queues = rings.len() + xdp.as_ref().map_or(0, |xdp| xdp.lanes.len());
         let peer_unsent = if xdp.is_ok() { links.unsent_by_peer(&link)? } else { None };
-        let pace = Pace::new(if xdp.is_ok() { options.buffer_bytes / xdp::FRAME_BYTES } else { slots });
+        let pace = Pace::new(xdp.is_err().then_some(slots));
         Ok(Interface {
             name: name.to_owned(),
             options,

@@ -23,6 +23,8 @@ pub struct PollRound {
     pub is_up: bool,
     /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
     pub has_lro: bool,
+    /// Frames come fast, or the reader is behind.
+    pub is_rushed: bool,
     /// The furthest that a frame which this poll has found was moved from its timestamp.
     pub moved: Micros,
     /// No later round has an earlier frame.

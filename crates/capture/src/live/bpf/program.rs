@@ -180,6 +180,12 @@ impl Program {
         }
     }
 
+    /// Adds a register to a word that all CPUs write, and leaves in it what the word was.
+    pub fn fetch_add(&mut self, (base, offset): (Register, i16), register: Register) -> &mut Program {
+        const FETCH_ADD: i32 = 0x01;
+        self.add_whole(BPF_STX | BPF_DW | BPF_ATOMIC, base, register, offset, FETCH_ADD)
+    }
+
     /// Adds to a word that only this CPU writes, and publishes it. It spoils [`RESULT`].
     pub fn count(&mut self, place: (Register, i16), more: Operand) -> &mut Program {
         self.load(BPF_DW, RESULT, place).compute(BPF_ADD, RESULT, more).publish(place, RESULT)

@@ -38,22 +38,21 @@ pub mod entry {
     pub const LEN_AND_NOTES: i16 = 14;
 }
 
-/// Places in a lane's state. The reader looks at the first three.
+/// Places in a lane's state. The reader looks at the head and the drops.
 pub mod state {
     /// The chunk's number in the upper half. Below are its bytes of frames, and where its next entry belongs.
     pub const HEAD: i16 = 0;
     pub const CHUNK: i16 = if cfg!(target_endian = "little") { HEAD + 4 } else { HEAD };
     pub const DROPS: i16 = 8;
-    /// How many chunks it has taken from the pool.
-    pub const TAKEN: i16 = 16;
-    pub const NEXT_HEAD: i16 = 24;
+    pub const NEXT_HEAD: i16 = 16;
+    pub const SPARE: i16 = 24;
     pub const WIRE_LEN: i16 = 32;
     pub const KEPT: i16 = 36;
-    pub const SPARE: i16 = 40;
 }
 
 pub struct Pool {
     pub chunks: Map,
+    pub count: usize,
     pub memory: Arc<Mapping>,
     /// The numbers of the chunks that are in no lane.
     pub free: Map,
@@ -77,7 +76,7 @@ impl Pool {
                 .store(first_head(cpu), Ordering::Relaxed);
         }
         (cpus..count).rev().try_for_each(|chunk| free.push(chunk as u32))?;
-        Ok(Pool { chunks, memory, free, states, state_memory })
+        Ok(Pool { chunks, count, memory, free, states, state_memory })
     }
 }
 
@@ -99,7 +98,6 @@ pub struct Lane {
     head: u64,
     settled_ns: u64,
     drops: u64,
-    taken: u64,
     /// How far the wall clock is ahead of the stamps'.
     offset_ns: u64,
     progress: Progress,
@@ -117,7 +115,6 @@ impl Lane {
             head: first_head(cpu),
             settled_ns: 0,
             drops: 0,
-            taken: 0,
             offset_ns: 0,
             progress: Progress::default(),
         }
@@ -130,13 +127,8 @@ impl Lane {
         self.settled_ns =
             board.busy_since(self.cpu).map_or(now_ns, |stamp_ns| stamp_ns.wrapping_add(offset_ns));
         let drops = self.read(state::DROPS);
-        (self.head, self.taken) = (self.read(state::HEAD), self.read(state::TAKEN));
+        self.head = self.read(state::HEAD);
         drops - std::mem::replace(&mut self.drops, drops)
-    }
-
-    /// How many it has taken since the last look.
-    pub fn new_chunks(&self) -> usize {
-        (self.read(state::TAKEN) - self.taken) as usize
     }
 
     fn read(&self, at: i16) -> u64 {

@@ -1,6 +1,7 @@
 //! Capture through XDP, which copies a received frame's headers in the driver, before the kernel has spent anything on it.
 //! See journal/capture-through-xdp.md.
 
+mod alarm;
 mod bypass;
 mod gate;
 mod keeper;
@@ -16,20 +17,18 @@ use std::time::{Duration, Instant};
 
 use libc::c_int;
 
+use self::alarm::Alarm;
 use self::bypass::Bypass;
 pub(super) use self::gate::LEASE;
 use self::gate::SEATS;
 use self::keeper::Keeper;
 pub(super) use self::lane::Lane;
-use self::lane::{CHUNK_BYTES, Pool};
+use self::lane::Pool;
 pub(super) use self::port::Port;
 use self::seat::Seat;
 pub(super) use self::seat::is_any_taken as has_agents;
 use super::clock::clock_offset_ns;
 use super::mapping::Mapping;
-
-/// About what a frame takes in the pool.
-pub(super) const FRAME_BYTES: usize = 100;
 
 /// One agent's capture of what a port receives.
 pub(super) struct Xdp {
@@ -38,6 +37,7 @@ pub(super) struct Xdp {
     pub memory: Arc<Mapping>,
     /// One for each CPU.
     pub lanes: Vec<Lane>,
+    pub alarm: Alarm,
     offset_ns: u64,
     bypass: Bypass,
     is_bypassed: bool,
@@ -50,7 +50,8 @@ impl Xdp {
         let (pool, port) = (Arc::new(Pool::new(bytes, port.cpus)?), Arc::new(port));
         let seat = (0..SEATS).find_map(|number| Seat::take(port.gate, number));
         let seat = seat.ok_or(io::Error::from_raw_os_error(libc::EUSERS))?;
-        let recorder = recorder::recorder(&port.board, &pool, seat.number).load_as_xdp()?;
+        let alarm = Alarm::new(pool.count)?;
+        let recorder = recorder::recorder(&port.board, &pool, &alarm, seat.number).load_as_xdp()?;
         port.board.add_mirror_ports();
         port.board.put_recorder(seat.number, &recorder)?;
         Ok(Xdp {
@@ -61,6 +62,7 @@ impl Xdp {
             is_bypassed: false,
             began: Instant::now(),
             port,
+            alarm,
             offset_ns: clock_offset_ns(),
         })
     }
@@ -68,6 +70,7 @@ impl Xdp {
     /// Prepares the lanes for a round whose clock has shown `now_ns`. Returns how many frames were lost, and
     /// whether those that wait may get wrong times.
     pub fn look(&mut self, now_ns: u64) -> (u64, bool) {
+        self.alarm.reset();
         let before_ns = std::mem::replace(&mut self.offset_ns, clock_offset_ns());
         let dropped: u64 =
             self.lanes.iter_mut().map(|lane| lane.look(&self.port.board, now_ns, self.offset_ns)).sum();
@@ -75,11 +78,6 @@ impl Xdp {
         // The first may only have been on their way when the gate came.
         self.is_bypassed |= bypassed > 0 && self.began.elapsed() > Duration::from_secs(1);
         (dropped + bypassed, before_ns != self.offset_ns)
-    }
-
-    /// About how many frames have come since the last look.
-    pub fn new_frames(&self) -> usize {
-        self.lanes.iter().map(Lane::new_chunks).sum::<usize>() * CHUNK_BYTES / FRAME_BYTES
     }
 
     /// Whether frames reach the port behind the gate.

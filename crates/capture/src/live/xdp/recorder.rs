@@ -5,6 +5,7 @@
 
 use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_LSH, BPF_OR, BPF_RSH, BPF_W};
 
+use super::alarm::Alarm;
 use super::gate::{self, Board, DESK};
 use super::lane::{CHUNK_BYTES, ENTRY_BYTES, FIRST_ENTRY, NOTES_SHIFT, Pool, USED_SHIFT, entry, state};
 use super::measure::{KEPT, LIMIT, load_bounds, measure};
@@ -30,7 +31,7 @@ const PLACE: Register = ARGUMENTS[4];
 /// What the head becomes once the frame is complete.
 const NEXT_HEAD: Register = ARGUMENTS[4];
 
-pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
+pub fn recorder(board: &Board, pool: &Pool, alarm: &Alarm, seat: u32) -> Program {
     let ([first, ..], mut program) = (ARGUMENTS, Program::default());
     let [full, copied, done] = program.labels();
     board.find_desk(program.set(FRAME, In(first)));
@@ -41,7 +42,7 @@ pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
     // The verifier forgets what passes through a map, and so checks the rest only once.
     program.store(BPF_W, (LANE, state::KEPT), In(KEPT));
 
-    find_room(&mut program, pool, full);
+    find_room(&mut program, pool, alarm, full);
     add_entry(&mut program, full);
     copy(&mut program, copied);
     program.place(copied).publish((LANE, state::HEAD), NEXT_HEAD);
@@ -51,7 +52,7 @@ pub fn recorder(board: &Board, pool: &Pool, seat: u32) -> Program {
 }
 
 /// Points `TARGET` to the lane's chunk, and sets `USED` and `PLACE`. It takes a new chunk if the longest frame would not fit.
-fn find_room(program: &mut Program, pool: &Pool, full: Label) {
+fn find_room(program: &mut Program, pool: &Pool, alarm: &Alarm, full: Label) {
     let [first, second, ..] = ARGUMENTS;
     let look = |program: &mut Program| {
         program.set_map(first, &pool.chunks).set_sum(second, LANE, state::CHUNK.into());
@@ -73,7 +74,7 @@ fn find_room(program: &mut Program, pool: &Pool, full: Label) {
             Number((FIRST_ENTRY + ENTRY_BYTES) as i32),
         );
         program.store(BPF_DW, (TARGET, 0), In(second)).compute(BPF_OR, first, Number(FIRST_ENTRY as i32));
-        look(program.publish((LANE, state::HEAD), first).count((LANE, state::TAKEN), Number(1)));
+        look(alarm.count_chunk(program.publish((LANE, state::HEAD), first)));
         program
     });
 }
