@@ -7,12 +7,15 @@ use crosstap_packet::{prefetch_far, prefetch_to_write};
 
 use super::job::{PollJob, RunAll, run_with};
 use super::round::WaitingFrame;
+use super::xdp::Entries;
 
 /// A frame is moved past this many others as it is added. If that is not enough, all its ring's frames are sorted.
 const MOST_PASSED: usize = 64;
 
 /// A [`MergeSection`] has about so many frames, so that it is merged in the processor's cache.
 const SECTION_FRAMES: usize = 4096;
+/// Sections are cut by the times of one frame in so many.
+const SAMPLED: usize = 128;
 const MOST_BUCKETS: usize = 2 * SECTION_FRAMES;
 /// Once frames have moved so many places on average within their buckets, a general sort is quicker.
 const MOST_MOVES: usize = 8;
@@ -25,25 +28,33 @@ pub(super) struct RingMerge {
 
 /// One ring's frames. They come nearly in order: several CPUs share a ring, and stamp a frame before they copy it.
 /// Different threads may fill the queues, so those share no cache line.
-#[derive(Clone, Default)]
+#[derive(Default)]
 #[repr(align(64))]
 pub(super) struct RingQueue {
     frames: VecDeque<WaitingFrame>,
+    /// Further frames, which are in order among themselves, each with the memory that holds them.
+    lent: Vec<(Entries, u8)>,
     latest_ns: u64,
     is_unsorted: bool,
 }
 
+/// Frames in time order.
+#[derive(Clone)]
+enum Run<'a> {
+    Queued(&'a [WaitingFrame]),
+    Lent(&'a (Entries, u8), Range<usize>),
+}
+
 /// The job of merging the frames from a span of time.
 struct MergeSection<'a> {
-    queues: &'a [RingQueue],
-    /// Where those frames lie in each queue.
-    places: Vec<Range<usize>>,
+    /// None is empty.
+    runs: Vec<Run<'a>>,
     merged: &'a mut [WaitingFrame],
 }
 
 impl RingMerge {
     pub fn new(rings: usize) -> RingMerge {
-        RingMerge { queues: vec![RingQueue::default(); rings] }
+        RingMerge { queues: Vec::from_iter((0..rings).map(|_| RingQueue::default())) }
     }
 
     /// One for each ring, in the rings' order.
@@ -63,24 +74,62 @@ impl RingMerge {
                 frames.make_contiguous().sort_by_key(|frame| frame.time_ns);
             }
         }
-        let queues = &self.queues[..];
-        let counts = Vec::from_iter(queues.iter().map(|queue| queue.count_before(time_ns)));
-        due.resize(counts.iter().sum(), WaitingFrame::default());
-        let (busiest, &count) =
-            queues.iter().zip(&counts).max_by_key(|(_, count)| **count).expect("there is a ring");
-        let step = (SECTION_FRAMES * count / due.len().max(1)).max(1);
-        let ends_ns = busiest.frames.range(..count).step_by(step).skip(1).map(|frame| frame.time_ns);
-        let (mut sections, mut places, mut rest) = (Vec::new(), vec![0..0; queues.len()], &mut due[..]);
-        for end_ns in ends_ns.chain([time_ns]) {
-            for (places, queue) in places.iter_mut().zip(queues) {
-                *places = places.end..queue.count_before(end_ns);
-            }
-            let len: usize = places.iter().map(Range::len).sum();
+        let runs = self.queues.iter().flat_map(RingQueue::runs);
+        let mut runs = Vec::from_iter(runs.filter_map(|mut run| run.split_off_before(time_ns)));
+        due.resize(runs.iter().map(Run::len).sum(), WaitingFrame::default());
+        let samples = runs.iter().flat_map(|run| (0..run.len()).step_by(SAMPLED).map(|at| run.time_ns(at)));
+        let mut samples_ns = Vec::from_iter(samples);
+        samples_ns.sort_unstable();
+        let (mut sections, mut rest) = (Vec::new(), &mut due[..]);
+        for end_ns in samples_ns.into_iter().step_by(SECTION_FRAMES / SAMPLED).skip(1).chain([time_ns]) {
+            let own = Vec::from_iter(runs.iter_mut().filter_map(|run| run.split_off_before(end_ns)));
+            let len: usize = own.iter().map(Run::len).sum();
             let merged = rest.split_off_mut(..len).expect("there is room for all that are due");
-            sections.push(MergeSection { queues, places: places.clone(), merged });
+            sections.push(MergeSection { runs: own, merged });
         }
         run_with(run_all, &mut sections);
-        self.queues.iter_mut().zip(counts).for_each(|(queue, count)| drop(queue.frames.drain(..count)));
+        self.queues.iter_mut().for_each(|queue| queue.forget_before(time_ns));
+    }
+}
+
+impl<'a> Run<'a> {
+    fn len(&self) -> usize {
+        match self {
+            Run::Queued(frames) => frames.len(),
+            Run::Lent(_, numbers) => numbers.len(),
+        }
+    }
+
+    fn time_ns(&self, at: usize) -> u64 {
+        match self {
+            Run::Queued(frames) => frames[at].time_ns,
+            Run::Lent((entries, _), numbers) => entries.time_ns(numbers.start + at),
+        }
+    }
+
+    /// `None` if it has no frame from before this time.
+    fn split_off_before(&mut self, time_ns: u64) -> Option<Run<'a>> {
+        (self.len() > 0 && self.time_ns(0) < time_ns).then(|| match self {
+            Run::Queued(frames) => {
+                let count = frames.partition_point(|frame| frame.time_ns < time_ns);
+                Run::Queued(frames.split_off(..count).expect("they were counted"))
+            }
+            Run::Lent(lent, numbers) => {
+                let end = lent.0.first_from(numbers, time_ns);
+                Run::Lent(lent, std::mem::replace(&mut numbers.start, end)..end)
+            }
+        })
+    }
+
+    #[inline(always)]
+    fn for_each(&self, mut each: impl FnMut(WaitingFrame)) {
+        match self {
+            Run::Queued(frames) => frames.iter().for_each(|frame| {
+                prefetch_far(std::ptr::from_ref(frame).wrapping_add(PREFETCH_FRAMES));
+                each(*frame);
+            }),
+            Run::Lent((entries, ring), numbers) => entries.waiting(numbers, *ring).for_each(each),
+        }
     }
 }
 
@@ -88,30 +137,28 @@ impl PollJob for MergeSection<'_> {
     /// Comparing frames of several rings is a branch that no processor can guess. So they are dealt into buckets of time
     /// first, and only those that share one are compared.
     fn run(&mut self) {
-        let runs = self.queues.iter().zip(&self.places).flat_map(|(queue, places)| queue.runs(places));
-        let runs = Vec::from_iter(runs.filter(|run| !run.is_empty()));
-        let Some(first_ns) = runs.iter().map(|run| run[0].time_ns).min() else { return };
-        let last_ns = runs.iter().fold(0, |last_ns, run| run[run.len() - 1].time_ns.max(last_ns));
+        let runs = &self.runs;
+        let Some(first_ns) = runs.iter().map(|run| run.time_ns(0)).min() else { return };
+        let last_ns = runs.iter().fold(0, |last_ns, run| run.time_ns(run.len() - 1).max(last_ns));
         let buckets = MOST_BUCKETS.min(2 * self.merged.len());
         let scale = ((buckets as u64) << 32) / (last_ns - first_ns).saturating_add(1);
         let bucket =
             |frame: &WaitingFrame| (((frame.time_ns - first_ns) * scale) >> 32) as usize % MOST_BUCKETS;
         let mut starts = [0u32; MOST_BUCKETS];
         let mut output = self.merged.as_ptr();
-        for run in &runs {
-            for frame in *run {
-                prefetch_far(std::ptr::from_ref(frame).wrapping_add(PREFETCH_FRAMES));
+        for run in runs {
+            run.for_each(|frame| {
                 prefetch_far(output);
                 output = output.wrapping_add(1);
-                starts[bucket(frame)] += 1;
-            }
+                starts[bucket(&frame)] += 1;
+            });
         }
         starts[..buckets].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
         for run in runs {
-            for frame in run {
-                let place = &mut starts[bucket(frame)];
-                self.merged[std::mem::replace(place, *place + 1) as usize] = *frame;
-            }
+            run.for_each(|frame| {
+                let place = &mut starts[bucket(&frame)];
+                self.merged[std::mem::replace(place, *place + 1) as usize] = frame;
+            });
         }
         finish_sorting(self.merged);
     }
@@ -135,15 +182,24 @@ fn finish_sorting(frames: &mut [WaitingFrame]) {
 }
 
 impl RingQueue {
-    /// The frames at these places, in the two pieces in which they lie in memory.
-    fn runs(&self, &Range { start, end }: &Range<usize>) -> [&[WaitingFrame]; 2] {
+    fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         let (front, back) = self.frames.as_slices();
-        let len = front.len();
-        [&front[start.min(len)..end.min(len)], &back[start.saturating_sub(len)..end.saturating_sub(len)]]
+        let lent = self.lent.iter().map(|lent| Run::Lent(lent, lent.0.numbers.clone()));
+        [front, back].map(Run::Queued).into_iter().chain(lent)
     }
 
-    fn count_before(&self, time_ns: u64) -> usize {
-        self.frames.partition_point(|frame| frame.time_ns < time_ns)
+    fn forget_before(&mut self, time_ns: u64) {
+        self.frames.drain(..self.frames.partition_point(|frame| frame.time_ns < time_ns));
+        self.lent.retain_mut(|(entries, _)| {
+            entries.numbers.start = entries.first_from(&entries.numbers, time_ns);
+            !entries.numbers.is_empty()
+        });
+    }
+
+    /// Takes frames in this `memory` that are in order up to `last_ns`.
+    pub fn lend(&mut self, entries: Entries, memory: u8, last_ns: u64) {
+        self.lent.push((entries, memory));
+        self.latest_ns = self.latest_ns.max(last_ns);
     }
 
     #[inline]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use super::mapping::Mapping;
-use super::scan::{Found, FrameRing, Progress};
+use super::scan::{Finder, Found, FrameRing, Progress};
 use super::slot::found_in;
 use super::socket::Socket;
 
@@ -77,14 +77,14 @@ impl Ring {
     fn is_written(&self, later: usize) -> bool {
         later < self.slots && self.status(later).load(Ordering::Acquire) & libc::TP_STATUS_USER != 0
     }
-}
 
-impl FrameRing for Ring {
-    fn progress(&self) -> Progress {
-        self.progress
-    }
-
-    fn collect(&mut self, now_ns: u64, most_frames: usize, mut found: impl FnMut(Found) -> u64) -> u64 {
+    /// As [`FrameRing::collect`]. `found` gets each frame, and returns the time that it gives it.
+    pub fn collect_each(
+        &mut self,
+        now_ns: u64,
+        most_frames: usize,
+        mut found: impl FnMut(Found) -> u64,
+    ) -> u64 {
         let held_before = self.held.len();
         self.progress.has_backlog = false;
         while self.is_written(self.held.len()) {
@@ -107,6 +107,21 @@ impl FrameRing for Ring {
             self.progress.covered_ns = now_ns;
         }
         self.progress.covered_ns.min(now_ns)
+    }
+}
+
+impl FrameRing for Ring {
+    fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    fn collect(&mut self, now_ns: u64, most_frames: usize, finder: &mut Finder) -> u64 {
+        self.collect_each(
+            now_ns,
+            most_frames,
+            #[inline(always)]
+            |found| finder.take(found),
+        )
     }
 
     fn release_before(&mut self, time_ns: u64) {

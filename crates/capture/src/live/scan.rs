@@ -1,6 +1,7 @@
 //! The part of a poll that concerns only one ring, so that threads can read the rings side by side.
 
 use std::num::NonZeroU16;
+use std::ops::Range;
 
 use crosstap_packet::{Frame, FrameNotes, Parsed, Parser, Skip, Wrapping};
 use crosstap_timing::CaptureTime;
@@ -10,6 +11,7 @@ use super::handlers::Handlers;
 use super::job::PollJob;
 use super::merge::RingQueue;
 use super::round::WaitingFrame;
+use super::xdp::Entries;
 
 /// A frame that is stamped this far ahead of the clock was stamped before the clock was set back.
 const FUTURE_NS: u64 = 1_000_000_000;
@@ -23,10 +25,10 @@ const FAR_AHEAD_NS: u64 = 100_000_000;
 pub(super) trait FrameRing: Send {
     fn progress(&self) -> Progress;
 
-    /// Takes over up to `most_frames` of those that are new. `found` gets each, and returns the time that it gives it.
+    /// Takes over up to `most_frames` of those that are new. The `finder` gets each.
     ///
     /// Returns a time, at most `now_ns`, before which no further frame entered the ring.
-    fn collect(&mut self, now_ns: u64, most_frames: usize, found: impl FnMut(Found) -> u64) -> u64;
+    fn collect(&mut self, now_ns: u64, most_frames: usize, finder: &mut Finder) -> u64;
 
     /// Gives back the oldest memory, as far as its frames are from before `time_ns`.
     fn release_before(&mut self, time_ns: u64);
@@ -117,48 +119,53 @@ impl<R: FrameRing> PollJob for RingScan<'_, R> {
             }
             _ => ROUND_FRAMES,
         };
-        let (queue, memory, timely_ns) = (&mut **queue, *memory, terms.stand_in_ns..terms.now_ns + FUTURE_NS);
-        findings.covered_ns = ring.collect(
-            terms.now_ns,
-            most_frames,
-            #[inline(always)]
-            |found| {
-                let Found {
-                    stamp_ns,
-                    offset,
-                    data,
-                    wire_len,
-                    is_merged,
-                    is_sent,
-                    is_hosts,
-                    has_own_stamp,
-                    ..
-                } = found;
-                if let Some(protocol) = found.passed_as
-                    && !terms.handlers.had_handler(protocol, stamp_ns)
-                {
-                    findings.unhandled.push((protocol, stamp_ns));
-                }
-                let restamped = !timely_ns.contains(&stamp_ns) && terms.restamps(stamp_ns, findings);
-                let time_ns = if restamped { timely_ns.start } else { stamp_ns };
-                if !(is_sent && is_hosts_chatter(terms.link_type, wire_len, data)) {
-                    let notes =
-                        FrameNotes { restamped, is_hosts, is_sent, has_own_stamp, ..FrameNotes::default() };
-                    let len = data.len() as u16;
-                    findings.merged += usize::from(is_merged);
-                    queue.add(WaitingFrame {
-                        time_ns,
-                        offset,
-                        wire_len,
-                        len,
-                        ring: memory,
-                        is_merged,
-                        notes,
-                    });
-                }
-                time_ns
-            },
-        );
+        let timely_ns = terms.stand_in_ns..terms.now_ns + FUTURE_NS;
+        let mut finder = Finder { queue, terms, memory: *memory, timely_ns, findings };
+        finder.findings.covered_ns = ring.collect(terms.now_ns, most_frames, &mut finder);
+    }
+}
+
+/// What a scan does with its ring's new frames.
+pub(super) struct Finder<'a> {
+    queue: &'a mut RingQueue,
+    terms: &'a ScanTerms<'a>,
+    memory: u8,
+    timely_ns: Range<u64>,
+    findings: &'a mut ScanFindings,
+}
+
+impl Finder<'_> {
+    /// Returns the time that it gives the frame.
+    #[inline(always)]
+    pub fn take(&mut self, found: Found) -> u64 {
+        let Finder { queue, terms, memory, timely_ns, findings } = self;
+        let Found { stamp_ns, offset, data, wire_len, is_merged, is_sent, is_hosts, has_own_stamp, .. } =
+            found;
+        if let Some(protocol) = found.passed_as
+            && !terms.handlers.had_handler(protocol, stamp_ns)
+        {
+            findings.unhandled.push((protocol, stamp_ns));
+        }
+        let restamped = !timely_ns.contains(&stamp_ns) && terms.restamps(stamp_ns, findings);
+        let time_ns = if restamped { timely_ns.start } else { stamp_ns };
+        if !(is_sent && is_hosts_chatter(terms.link_type, wire_len, data)) {
+            let notes = FrameNotes { restamped, is_hosts, is_sent, has_own_stamp, ..FrameNotes::default() };
+            let len = data.len() as u16;
+            findings.merged += usize::from(is_merged);
+            queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring: *memory, is_merged, notes });
+        }
+        time_ns
+    }
+
+    /// The same for a lane's frames, with the latest time. Those that need nothing done wait where they are.
+    pub fn take_all(&mut self, entries: Entries) -> u64 {
+        match entries.last_of_ordinary(&self.timely_ns) {
+            Some(last_ns) => {
+                self.queue.lend(entries, self.memory, last_ns);
+                last_ns
+            }
+            None => entries.found().fold(0, |latest_ns, found| latest_ns.max(self.take(found))),
+        }
     }
 }
 

@@ -40,7 +40,7 @@ impl Witness {
     pub fn collect(&mut self, watermark_ns: u64, now_ns: u64) -> u64 {
         self.stamps_ns.retain(|_, stamp_ns| *stamp_ns >= watermark_ns);
         let read = |ring: &mut Ring| {
-            let covered_ns = ring.collect(now_ns, usize::MAX, |found| {
+            let covered_ns = ring.collect_each(now_ns, usize::MAX, |found| {
                 if found.has_own_stamp {
                     let latest_ns = self.stamps_ns.entry(self.hasher.hash_one(found.data)).or_default();
                     *latest_ns = found.stamp_ns.max(*latest_ns);

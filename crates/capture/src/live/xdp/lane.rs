@@ -12,11 +12,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use super::gate::{Board, CPU_BYTES, IS_HOSTS, PASSES};
+use super::entries::Entries;
+use super::gate::{Board, CPU_BYTES};
 use crate::live::bpf::Map;
 use crate::live::mapping::Mapping;
-use crate::live::scan::{Found, FrameRing, Progress};
-use crate::live::slot::field;
+use crate::live::scan::{Finder, FrameRing, Progress};
 
 pub const CHUNK_BYTES: usize = 64 << 10;
 pub const ENTRY_BYTES: usize = 16;
@@ -28,7 +28,6 @@ pub const NOTES_SHIFT: i32 = 12;
 pub const USED_SHIFT: i32 = 16;
 /// A frame's place has 32 bits.
 const MOST_CHUNKS: usize = (1 << 32) / CHUNK_BYTES;
-const PREFETCH_ENTRIES: usize = 48;
 
 /// Places in an entry.
 pub mod entry {
@@ -141,8 +140,8 @@ impl FrameRing for Lane {
         self.progress
     }
 
-    fn collect(&mut self, now_ns: u64, mut most_frames: usize, mut found: impl FnMut(Found) -> u64) -> u64 {
-        let memory = &*self.pool.memory;
+    fn collect(&mut self, now_ns: u64, mut most_frames: usize, finder: &mut Finder) -> u64 {
+        let memory = &self.pool.memory;
         loop {
             let (start, is_last) =
                 (self.chunk as usize * CHUNK_BYTES, self.chunk == (self.head >> 32) as u32);
@@ -151,13 +150,11 @@ impl FrameRing for Lane {
             let (left, mut latest_ns) =
                 ((FIRST_ENTRY - usize::from(end as u16)) / ENTRY_BYTES - self.count as usize, self.latest_ns);
             let taken = left.min(most_frames);
-            for number in (self.count as usize..).take(taken) {
-                let at = start + FIRST_ENTRY - number * ENTRY_BYTES;
-                crosstap_packet::prefetch(
-                    memory.start.wrapping_add(at).wrapping_sub(PREFETCH_ENTRIES * ENTRY_BYTES),
-                );
-                // SAFETY: the entry and its frame are complete, and their chunk is not free.
-                latest_ns = latest_ns.max(found(unsafe { found_at(memory, start, at, self.offset_ns) }));
+            if taken > 0 {
+                let numbers = self.count as usize..self.count as usize + taken;
+                // SAFETY: they are complete. The chunk is freed only once the watermark has passed their times.
+                let entries = unsafe { Entries::new(memory, start as u32, numbers, self.offset_ns) };
+                latest_ns = latest_ns.max(finder.take_all(entries));
             }
             (self.count, self.latest_ns, most_frames) =
                 (self.count + taken as u32, latest_ns, most_frames - taken);
@@ -181,40 +178,4 @@ impl FrameRing for Lane {
             self.held.pop_front();
         }
     }
-}
-
-/// # Safety
-/// A complete entry lies `at` this place, in a chunk that has this `start` and is not freed while the result is in use.
-#[inline(always)]
-unsafe fn found_at(memory: &Mapping, start: usize, at: usize, offset_ns: u64) -> Found<'_> {
-    // SAFETY: the kernel does not write it again.
-    let entry = unsafe { memory.bytes(at as u32, ENTRY_BYTES) };
-    let half = |at: i16| u16::from_ne_bytes(field(entry, at as usize));
-    let (offset, len_and_notes) = (start as u32 + u32::from(half(entry::START)), half(entry::LEN_AND_NOTES));
-    let (len, notes) = (len_and_notes % (1 << NOTES_SHIFT), len_and_notes >> NOTES_SHIFT);
-    // SAFETY: nor these.
-    let data = unsafe { memory.bytes(offset, len.into()) };
-    Found {
-        stamp_ns: u64::from_ne_bytes(field(entry, entry::STAMP as usize)).wrapping_add(offset_ns),
-        offset,
-        data,
-        wire_len: u32::from_ne_bytes(field(entry, entry::WIRE_LEN as usize)),
-        is_merged: false,
-        passed_as: if notes & PASSES == 0 { None } else { protocol(data) },
-        is_sent: false,
-        is_hosts: notes & IS_HOSTS != 0,
-        has_own_stamp: false,
-    }
-}
-
-/// What the kernel takes for a frame's protocol, once it has taken off one tag.
-#[inline(never)]
-fn protocol(frame: &[u8]) -> Option<u16> {
-    let word = |at: usize| Some(i32::from(u16::from_be_bytes(*frame.get(at..)?.first_chunk()?)));
-    let at = if matches!(word(12)?, libc::ETH_P_8021Q | libc::ETH_P_8021AD) { 16 } else { 12 };
-    Some(match word(at)? {
-        kind @ libc::ETH_P_802_3_MIN.. => kind,
-        _ if word(at + 2) == Some(0xffff) => libc::ETH_P_802_3,
-        _ => libc::ETH_P_802_2,
-    } as u16)
 }

@@ -3,6 +3,7 @@
 
 mod alarm;
 mod bypass;
+mod entries;
 mod gate;
 mod keeper;
 mod lane;
@@ -19,6 +20,7 @@ use libc::c_int;
 
 use self::alarm::Alarm;
 use self::bypass::Bypass;
+pub(super) use self::entries::Entries;
 pub(super) use self::gate::LEASE;
 use self::gate::SEATS;
 use self::keeper::Keeper;
