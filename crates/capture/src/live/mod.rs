@@ -191,7 +191,7 @@ impl Interface {
         let mut list = self.release();
         let has_backlog = self.progress().any(|progress| progress.has_backlog);
         self.pace.begin_round(has_backlog, |time| match &self.xdp {
-            Ok(xdp) => xdp.alarm.sleep(time),
+            Ok(xdp) => _ = xdp.alarm.sleep(time),
             Err(_) => std::thread::sleep(time),
         });
 

@@ -47,8 +47,38 @@ impl Alarm {
         self.memory.word(0).store(self.allowed, Ordering::SeqCst);
     }
 
-    pub fn sleep(&self, time: Duration) {
+    /// Returns whether it has rung.
+    pub fn sleep(&self, time: Duration) -> bool {
         // A signal only makes the round shorter.
-        _ = poll(&mut [PollFd::new(&self.bell.map.0, PollFlags::IN)], time.try_into().ok().as_ref());
+        poll(&mut [PollFd::new(&self.bell.map.0, PollFlags::IN)], time.try_into().ok().as_ref()) == Ok(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+    use crate::live::socket::{Socket, interface_index};
+
+    #[test]
+    fn it_rings_once_a_tenth_of_the_chunks_are_taken_since_the_last_reset() {
+        if !crosstap_testkit::enter_namespace() {
+            return;
+        }
+        let (mut alarm, mut program) = (Alarm::new(100).unwrap(), Program::default());
+        alarm.count_chunk(&mut program).exit(Number(0));
+        let (counter, udp) = (Socket::new(true).unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        counter.set_loaded_filter(&program.load_as_socket_filter().unwrap()).unwrap();
+        counter.bind(interface_index("lo").unwrap(), libc::ETH_P_IP as u16).unwrap();
+        udp.connect(udp.local_addr().unwrap()).unwrap();
+        let take = || assert_eq!((udp.send(&[0]).unwrap(), udp.recv(&mut [0]).unwrap()), (1, 1));
+        for _ in 0..3 {
+            (0..9).for_each(|_| take());
+            assert!(!alarm.sleep(Duration::ZERO));
+            take();
+            assert!(alarm.sleep(Duration::from_secs(60)));
+            alarm.reset();
+        }
     }
 }
