@@ -216,14 +216,14 @@ fn whole_records_are_right(
 ) -> Result<(), Violation> {
     no_whole_record_lacks_part_of_a_tap(world, reference, exported)?;
     let Reference { records, with_other_ends, undecided, ends_in_the_past, .. } = reference;
-    let (usual, schedule) = (by_key(records), world.schedule_of_timeouts());
+    let (usual, late) = (by_key(records), world.late_taps());
     let others = BTreeMap::from_iter(with_other_ends.iter().map(|(ends, all)| (ends, by_key(all))));
     let sharding = Sharding::new(HASH_KEY, world.scenario.layout.shards);
     exported.iter().filter(|(key, _)| !undecided.contains(key)).try_for_each(|(key, records)| {
         let right = others.get(&world.ends.of(ShardId(sharding.shard_of(key)))).unwrap_or(&usual);
         let records: Vec<_> = records.iter().map(|(record, _)| record).collect();
         let right = right.get(key).map_or(&[][..], Vec::as_slice);
-        late_connections_count_once(&records, right, &schedule).map_err(Violation::Miscounted)?;
+        late_connections_count_once(&records, right, &late).map_err(Violation::Miscounted)?;
         compare(&records, right, *ends_in_the_past)
     })
 }

@@ -208,9 +208,7 @@ fn a_successor_may_take_over_while_its_tap_pays_its_debt() {
     }
 }
 
-/// Late packets are held against the timeouts of the time at which they come.
 #[test]
-#[should_panic(expected = "connections count twice")]
 fn connections_count_once_although_the_timeouts_are_shortened_in_a_stall() {
     let [calm, stalled] = [&[][..], &[stall()]].map(|faults| {
         let mut scenario = scenario(faults);

@@ -199,7 +199,6 @@ fn seeds_keep_the_promises_with_three_copies() {
 
 /// In each, on-time packets begin a second connection before the late ones come that would have tied the two together.
 #[test]
-#[should_panic(expected = "are not the connections")]
 fn the_rarest_connections_with_late_packets_count_once() {
     check([5_310_022, 5_310_040, 4_310_056].into_iter());
 }

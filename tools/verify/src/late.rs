@@ -5,17 +5,14 @@ use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
-use crosstap_record::{PartialReason, PartialScope, Record};
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_record::{Direction, PartialReason, PartialScope, Record};
+use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros};
 
 use crate::connections::{by_endpoint, connections};
 use crate::{DEADLINE, earlier_tries, exposure};
 
 /// A tap that holds the cluster up for no longer than this is no reason.
 pub const HARMLESS: Micros = Micros::from_secs(4);
-
-/// No test lets a tap owe time for longer.
-const LONGEST_DEBT: Micros = Micros::from_secs(70);
 
 /// A time in which a tap held the cluster up, in capture time.
 pub struct Wait {
@@ -94,6 +91,33 @@ impl LateTaps {
         is_behind(record) && self.waits.iter().any(|wait| wait.tap == tap && wait.is_long() && explains(wait))
     }
 
+    /// How many more connections a key with late packets has than in the `reference`. Zero unless that has one of two causes.
+    ///
+    /// - Fewer: the reference has split a connection at a silence, as its numbers show, and late packets have not.
+    /// - More: under short timeouts, a second record had to leave before the packets came that tie it to the first.
+    pub(crate) fn surplus(&self, exported: &[&Record], reference: &[&Record]) -> i64 {
+        let [found, wanted] = [exported, reference].map(|all| connections(all.iter().copied()).len() as i64);
+        let is_split_off = |first: &Record| reference.iter().any(|earlier| is_continued(earlier, first));
+        let was_forced = |first: &Record| {
+            let (closing, rules) =
+                (self.schedule.deadline(first.last_seen), self.schedule.rules_at(first.first_seen));
+            let forgotten = self.schedule.forgotten_before(first.first_seen);
+            let is_short = rules.idle_timeout < DEFAULT_IDLE_TIMEOUT || first.first_seen - forgotten < MINUTE;
+            is_short
+                && self.waits.iter().any(|wait| wait.is_long() && closing <= wait.backlog.end)
+                && exported.iter().any(|other| other.first_seen < first.first_seen && is_behind(first))
+        };
+        let count = |all: &[&Record], is_cause: &dyn Fn(&Record) -> bool| {
+            all.iter().filter(|own| own.resumed_from.is_none() && is_cause(own)).count() as i64
+        };
+        let explained = -count(reference, &is_split_off)..=count(exported, &was_forced);
+        if exported.iter().any(|own| is_hurt(own)) && explained.contains(&(found - wanted)) {
+            found - wanted
+        } else {
+            0
+        }
+    }
+
     /// A packet that came late is due as if it had been captured when its tap was heard again.
     pub fn heard(&self, tap: TapId, time: CaptureTime) -> CaptureTime {
         self.silences_over(time).filter(|wait| wait.tap == tap).map(|wait| wait.span.end).fold(time, Ord::max)
@@ -120,26 +144,22 @@ pub fn may_split(earlier: &Record, later: &Record) -> bool {
     is_behind(earlier) && is_behind(later) && earlier.resumed_from.or(later.resumed_from).is_some()
 }
 
-/// Holds one key's records against those of a run in which no tap was late. There must be as many connections, from the same
-/// first time to the same last, and with the same sightings and taps in all. If none has late packets, they must be that run's
-/// in every column but the marks.
+/// Holds one key's records against those of a run in which no tap was late. Each connection must have the same first and last
+/// time, sightings and taps. If none has late packets, the records must be that run's in every column but the marks. If their
+/// number [may differ](LateTaps::surplus), or they are `ambiguous`, the key's connections are compared as a whole.
 ///
-/// It says nothing of a key that has also lost packets or state, or whose connections that run could not tell apart. Nor does it
-/// if only a handshake's back-off says whether two of its records are one connection, or if the timeouts changed meanwhile.
+/// It says nothing of a key that has also lost packets or state, or whose connections that run could not tell apart.
 pub fn late_connections_count_once(
     exported: &[&Record],
     reference: &[&Record],
-    schedule: &Schedule,
+    late: &LateTaps,
 ) -> Result<(), String> {
     use PartialReason::{Ambiguous, EarlierTapGap, Overflow, TapBehind};
-    let mut reasons = exported.iter().flat_map(|record| record.partial_reasons.iter());
-    let is_retried = |record: &&Record| {
-        let mut later = reference.iter().filter(|other| other.first_seen > record.last_seen);
-        record.is_attempt() && later.any(|other| other.client_isn == record.client_isn)
-    };
+    let reasons = || exported.iter().flat_map(|record| record.partial_reasons.iter());
     if !exported.iter().any(|record| is_behind(record))
-        || !reasons.all(|reason| matches!(reason, TapBehind | EarlierTapGap | Ambiguous | Overflow))
-        || reference.iter().any(|record| !record.partial_reasons.is_empty() || is_retried(record))
+        || !reasons().all(|reason| matches!(reason, TapBehind | EarlierTapGap | Ambiguous | Overflow))
+        || reference.iter().any(|record| !record.partial_reasons.is_empty())
+        || sum_of_sightings(exported) != sum_of_sightings(reference)
     {
         return Ok(());
     }
@@ -150,31 +170,40 @@ pub fn late_connections_count_once(
         ..record.clone()
     };
     if exported.iter().all(|record| is_spared(record) || record.partial_reasons.is_empty())
-        && sum_of_sightings(exported) == sum_of_sightings(reference)
         && let Some(wrong) = exported.iter().find(|record| !reference.contains(&&unmarked(record)))
     {
         return Err(format!("{wrong:?} has no late packets, and is not among {reference:?}"));
     }
-    let [found, wanted] =
-        [exported, reference].map(|all| (connections(all.iter().copied()).len(), outline(all)));
-    if found == wanted
-        || sum_of_sightings(exported) != sum_of_sightings(reference)
-        || meets_other_timeouts(exported, schedule)
-    {
-        return Ok(());
+    let [mut found, mut wanted] = [exported, reference].map(|all| {
+        let mut outlines = Vec::from_iter(connections(all.iter().copied()).iter().map(|own| outline(own)));
+        outlines.sort_unstable();
+        outlines
+    });
+    let is_mixed = found.len() == wanted.len() && reasons().any(|reason| reason == Ambiguous);
+    if is_mixed || late.surplus(exported, reference) != 0 {
+        [found, wanted] = [exported, reference].map(|all| vec![outline(all)]);
     }
-    Err(format!("{found:?} are not the connections {wanted:?}: {exported:?}"))
+    if found == wanted {
+        Ok(())
+    } else {
+        Err(format!("{found:?} are not the connections {wanted:?}: {exported:?}"))
+    }
+}
+
+/// Whether a `later` record has the ISN of an `earlier` one, or is picked up where that ended.
+fn is_continued(earlier: &Record, later: &Record) -> bool {
+    let sides = || by_endpoint(earlier).into_iter().zip(by_endpoint(later));
+    let touches = |(old, new): (&Direction, &Direction)| {
+        old.last_seq
+            .zip(new.first_seq)
+            .is_some_and(|(end, start)| end.wrapping_sub(start).wrapping_add(1) <= 2)
+    };
+    earlier.last_seen < later.first_seen
+        && later.client_isn.map_or_else(|| sides().any(touches), |isn| earlier.client_isn == Some(isn))
 }
 
 fn sum_of_sightings(records: &[&Record]) -> u64 {
     records.iter().map(|record| record.c2s.sightings + record.s2c.sightings).sum()
-}
-
-/// Whether late packets of these pieces can have come under other timeouts than they were captured under. It is an open bug
-/// that their connection may then count twice.
-pub(crate) fn meets_other_timeouts(pieces: &[&Record], schedule: &Schedule) -> bool {
-    let (first, last, _) = outline(pieces);
-    schedule.period_around(first).end <= last + LONGEST_DEBT
 }
 
 /// The first and the last time, and each endpoint's sightings, their bytes and their taps.

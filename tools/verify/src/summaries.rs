@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crosstap_conntrack::Schedule;
 use crosstap_export::Labels;
 use crosstap_export::layout::{self, minute_start};
 use crosstap_export::summary::{
@@ -16,7 +15,6 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use crate::connections::{connections, late_successes, unordered_tries};
 use crate::entry::key_of;
 use crate::late::is_hurt;
-use crate::late::meets_other_timeouts;
 use crate::{Closings, DEADLINE, Deadline, LateTaps, PacketTimes, Wait};
 
 /// A packet's copy at another tap, or a later one at the same, may be this far from it.
@@ -117,8 +115,8 @@ impl Summaries {
     /// Where any row of a minute differs. The table of servers is left out, since it is approximate.
     ///
     /// A minute near one of the waits, or one in which a connection with late packets runs, has only its totals compared.
-    /// Each connection must be counted in it all the same. The `records` that admit to be hurt by a late tap may change the other
-    /// totals by as much as they hold, and those of their keys in the reference. Of the rest, a two-way connection may be
+    /// Each connection must be counted in it all the same. The `records` that admit to be hurt by a late tap may raise the other
+    /// totals by as much as they hold, and lower them by what their keys hold in the reference. Of the rest, a two-way connection may be
     /// counted before all its taps have seen it. So two connections, and one in 5,000, may change places between `symmetric`
     /// and `asymmetric`.
     pub fn differences(
@@ -128,11 +126,21 @@ impl Summaries {
         records: &[&Record],
         right: &[Record],
     ) -> Vec<String> {
-        let LateTaps { waits, schedule, .. } = late;
-        let keys =
-            BTreeSet::from_iter(records.iter().filter(|record| is_hurt(record)).map(|record| key_of(record)));
-        let of_keys = records.iter().copied().chain(right).filter(|record| keys.contains(&key_of(record)));
-        let hurt = connections(of_keys);
+        let waits = &late.waits;
+        let mut keys = BTreeMap::<_, [Vec<&Record>; 2]>::new();
+        keys.extend(records.iter().filter(|own| is_hurt(own)).map(|own| (key_of(own), Default::default())));
+        for (run, record) in records.iter().map(|&own| (0, own)).chain(right.iter().map(|own| (1, own))) {
+            keys.entry(key_of(record)).and_modify(|both| both[run].push(record));
+        }
+        // As they were found, and as they should be.
+        let hurt = [0, 1].map(|run| connections(keys.values().flat_map(|both| both[run].iter().copied())));
+        let mut surplus = BTreeMap::<u64, i64>::new();
+        for both in keys.values().filter(|[found, wanted]| late.surplus(found, wanted) != 0) {
+            for (all, sign) in both.iter().zip([1, -1]) {
+                let starts = connections(all.iter().copied()).into_iter().map(|pieces| began(&pieces));
+                starts.for_each(|start| *surplus.entry(layout::minute_of(start)).or_default() += sign);
+            }
+        }
         // A tap's connections are left out while it owes time, also if it turns out to have no late packets of theirs.
         let left_out =
             connections(right.iter().filter(|record| waits.iter().any(|wait| wait.leaves_out(record))));
@@ -141,10 +149,10 @@ impl Summaries {
                 pieces.iter().any(|piece| layout::minute_of(piece.first_seen) <= minute)
                     && pieces.iter().any(|piece| layout::minute_of(piece.last_seen) >= minute)
             };
-            hurt.iter().filter(runs)
+            hurt.each_ref().map(|all| Vec::from_iter(all.iter().filter(runs)))
         };
         let is_near = |minute: u64| {
-            hurt_in(minute).next().is_some()
+            hurt_in(minute).iter().any(|all| !all.is_empty())
                 || waits.iter().any(|wait| wait.may_change(minute_start(minute)..minute_start(minute + 1)))
         };
         let [own, wanted] = [self, reference].map(|one| one.rows(waits.iter().any(Wait::is_long), is_near));
@@ -153,16 +161,19 @@ impl Summaries {
         let mut differences = Vec::from_iter(
             differ.map(|key| format!("{key} is {:?}, not {:?}", own.get(key), wanted.get(key))),
         );
+        let mut earlier = Aggregate::default();
         for minute in BTreeSet::from_iter(self.minutes.keys().chain(reference.minutes.keys()).copied()) {
-            let totals = [self, reference].map(|one| one.minutes.get(&minute).map(|own| total(&own.summary)));
+            let totals = [self, reference]
+                .map(|one| one.minutes.get(&minute).map(|own| total(&own.summary)).unwrap_or_default());
             let time = layout::minutes_text(minute..minute + 1);
             let found = differences_in_totals(
-                totals.map(Option::unwrap_or_default),
-                &Vec::from_iter(hurt_in(minute)),
+                (&totals, &earlier),
+                hurt_in(minute),
                 left_out.iter().filter(|pieces| layout::minute_of(pieces[0].first_seen) == minute).count()
                     as i64,
-                schedule,
+                surplus.get(&minute).copied().unwrap_or(0),
             );
+            earlier.merge(&totals[0]);
             differences.extend(found.into_iter().map(|difference| format!("{time} has {difference}")));
         }
         let [own, wanted] = [self, reference].map(|one| {
@@ -170,9 +181,11 @@ impl Summaries {
             links.map(|(_, link)| link.lost.0).sum::<i64>()
         });
         // The links lack what is left out.
-        let slack = held_by(hurt.iter().chain(&left_out))[Traffic::LOST_BETWEEN_TAPS];
-        differences
-            .extend(((own - wanted).abs() > slack).then(|| format!("links have lost {own}, not {wanted}")));
+        let [more, fewer] = [held_by(hurt[0].iter()), held_by(hurt[1].iter().chain(&left_out))]
+            .map(|held| held[Traffic::LOST_BETWEEN_TAPS]);
+        if !(-fewer..=more).contains(&(own - wanted)) {
+            differences.push(format!("links have lost {own}, not {wanted}"));
+        }
         differences
     }
 
@@ -184,14 +197,18 @@ impl Summaries {
         gaps: &[Range<CaptureTime>],
         records: &[&Record],
     ) -> Vec<String> {
-        let is_clear = |minute: &u64| {
-            let span =
-                minute_start(*minute).saturating_sub(COPIES_APART)..minute_start(minute + 1) + COPIES_APART;
-            let is_alive = |record: &Record| record.first_seen < span.end && record.last_seen >= span.start;
-            let has_partial = || records.iter().any(|record| lacks_packets(record) && is_alive(record));
+        let span_of = |minute| {
+            minute_start(minute).saturating_sub(COPIES_APART)..minute_start(minute + 1) + COPIES_APART
+        };
+        let is_alive_in = |minute, own: &Record| {
+            own.first_seen < span_of(minute).end && own.last_seen >= span_of(minute).start
+        };
+        let is_clear = |&minute: &u64| {
+            let span = span_of(minute);
+            let has_partial =
+                || records.iter().any(|record| lacks_packets(record) && is_alive_in(minute, record));
             let mut earlier = gaps.iter().filter(|gap| gap.start < span.end);
             earlier.all(|gap| gap.end <= span.start && !has_partial())
-                && !records.iter().any(|record| is_hurt(record) && is_alive(record))
         };
         let minutes: BTreeSet<_> = self.minutes.keys().chain(reference.minutes.keys()).copied().collect();
         let differs = |minute| {
@@ -200,7 +217,14 @@ impl Summaries {
                 ["packets", "bytes"].map(|column| sum_of(&all, column))
             });
             let time = layout::minutes_text(minute..minute + 1);
-            (own != wanted).then(|| format!("the packets and bytes of {time} are {own:?}, not {wanted:?}"))
+            // A late packet may be taken for a copy, or a copy for a packet.
+            let hurt = records.iter().filter(|record| is_hurt(record) && is_alive_in(minute, record));
+            let slack = hurt
+                .flat_map(|own| [&own.c2s, &own.s2c])
+                .fold([0; 2], |[packets, bytes], own| [packets + own.sightings, bytes + own.sighted_bytes]);
+            (0..2)
+                .any(|at| own[at].abs_diff(wanted[at]) > slack[at])
+                .then(|| format!("the packets and bytes of {time} are {own:?}, not {wanted:?}"))
         };
         minutes.into_iter().filter(is_clear).filter_map(differs).collect()
     }
@@ -326,30 +350,32 @@ impl Summaries {
     }
 }
 
-/// How one minute's totals differ by more than the `hurt` connections explain.
+/// How one minute's totals differ by more than the hurt connections explain, as they were `found` and as they are `right`.
+/// Of those, so many more have begun in it.
 fn differences_in_totals(
-    [own, wanted]: [Aggregate; 2],
-    hurt: &[&Vec<&Record>],
+    ([own, wanted], earlier): (&[Aggregate; 2], &Aggregate),
+    [found, right]: [Vec<&Vec<&Record>>; 2],
     left_out: i64,
-    schedule: &Schedule,
+    surplus: i64,
 ) -> Vec<String> {
     let mut differences = Vec::new();
-    let slacks = Traffic::COLUMNS.into_iter().zip(held_by(hurt.iter().copied()));
-    let doubtful = hurt.iter().filter(|pieces| meets_other_timeouts(pieces, schedule)).count();
-    for (column, slack) in slacks.chain([("connections", doubtful as i64)]) {
-        let [own, wanted] = [sum_of(&own, column) + taken_back(&own, column, hurt), sum_of(&wanted, column)];
-        differences.extend(((own - wanted).abs() > slack).then(|| format!("{own} {column}, not {wanted}")));
+    let [more, fewer] = [&found, &right].map(|all| held_by(all.iter().copied()));
+    let slacks = Traffic::COLUMNS.into_iter().enumerate().map(|(at, column)| (column, -fewer[at]..=more[at]));
+    for (column, slack) in slacks.chain([("connections", surplus..=surplus)]) {
+        let [own, wanted] =
+            [sum_of(own, column) + taken_back([earlier, own], column, &found), sum_of(wanted, column)];
+        differences
+            .extend((!slack.contains(&(own - wanted))).then(|| format!("{own} {column}, not {wanted}")));
     }
-    let most_swapped = 2 + sum_of(&wanted, "connections") / 5000;
+    let most_swapped = 2 + sum_of(wanted, "connections") / 5000;
     let [symmetric, asymmetric] = [Path::Symmetric, Path::Asymmetric].map(|path| path as usize);
     let swapped = (own.paths[symmetric].0 - wanted.paths[symmetric].0).clamp(-most_swapped, most_swapped);
     let mut paths = wanted.paths;
     paths[symmetric].0 += swapped;
     paths[asymmetric].0 -= swapped;
     let mut counts = own.handshakes.iter().zip(&wanted.handshakes).chain(own.paths.iter().zip(&paths));
-    // Each hurt connection is there twice, as it was found and as it should be.
-    if counts.any(|(own, wanted)| 2 * (own.0 - wanted.0).max(wanted.0 - own.0 - left_out) > hurt.len() as i64)
-    {
+    let slack = -(right.len() as i64 + left_out)..=found.len() as i64;
+    if counts.any(|(own, wanted)| !slack.contains(&(own.0 - wanted.0))) {
         let [own, wanted] = [own, wanted].map(|all| (all.handshakes, all.paths));
         differences.push(format!("the handshakes and paths {own:?}, not {wanted:?}"));
     }
@@ -358,12 +384,12 @@ fn differences_in_totals(
 
 /// How much of `column` a minute has taken back from what earlier ones left out, because a `hurt` connection has since given up
 /// its loss counts. No record holds that, and the counts that reports use never did.
-fn taken_back(minute: &Aggregate, column: &str, hurt: &[&Vec<&Record>]) -> i64 {
+fn taken_back([earlier, minute]: [&Aggregate; 2], column: &str, hurt: &[&Vec<&Record>]) -> i64 {
     let Some(at) = Traffic::COLUMNS.iter().position(|&name| name == column) else { return 0 };
     let pieces = hurt.iter().copied().flatten().filter(|piece| is_hurt(piece));
     let given_up = pieces.flat_map(|piece| Traffic::of(piece)).filter(|own| own.known & 1 << at == 0);
-    let left_out = minute.left_out_traffic.signed_sum(column).map_or(0, |sum| sum.0);
-    (-left_out).max(0).min(given_up.map(|own| own.unjudged_packets).sum())
+    let left_out = |all: &Aggregate| all.left_out_traffic.signed_sum(column).map_or(0, |sum| sum.0);
+    (-left_out(minute)).min(left_out(earlier)).max(0).min(given_up.map(|own| own.unjudged_packets).sum())
 }
 
 /// The most that these connections can have added to each of the traffic's columns.
@@ -378,6 +404,10 @@ fn held_by<'a>(connections: impl Iterator<Item = &'a Vec<&'a Record>>) -> [i64; 
         all.counts[column] += all.counts[of];
     }
     all.counts
+}
+
+fn began(pieces: &[&Record]) -> CaptureTime {
+    pieces.iter().map(|piece| piece.first_seen).min().unwrap_or_default()
 }
 
 fn lacks_packets(record: &Record) -> bool {

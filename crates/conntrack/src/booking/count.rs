@@ -12,7 +12,7 @@ use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 use super::baseline::Baseline;
-use crate::table::entry::{Counted, Tracked};
+use crate::table::entry::{Counted, Full, Tracked};
 
 /// Only a connection from version 1's state is older than this when it is counted. It counts in the present, or
 /// every commit after the upgrade would write into days of minutes.
@@ -82,16 +82,10 @@ pub(super) fn follow(
     out: &mut dyn TrackerOutput,
 ) -> Counted {
     let earlier = conn.connection().and_then(Connection::count);
-    let (old, stood) = match (counted, earlier) {
-        // Earlier releases kept a later piece's scope only with the pieces before it.
-        (Counted::As(standing), _) => (
-            baseline.and_then(|baseline| baseline.outcome.as_ref()),
-            Standing { scope: earlier.map_or(standing.scope, |earlier| earlier.standing.scope), ..standing },
-        ),
-        (_, Some(earlier)) => (Some(&earlier.outcome), earlier.standing),
-        (_, None) => return Counted::Finally,
+    let (Some((old, stood)), Some(new)) = (standing_count(conn, counted, baseline), outcome(conn, record))
+    else {
+        return Counted::Finally;
     };
-    let (Some(old), Some(new)) = (old, outcome(conn, record)) else { return Counted::Finally };
     let (mut standing, time) = (restated(stood, [old, &new], record, whole), began(record));
     standing.is_unsure |= is_half_seen(&new, one_sided) && standing.scope != Some(PartialScope::OwnTaps);
     let (scope, has_succeeded) = (standing.scope, old.handshake.is_attempt() && !new.handshake.is_attempt());
@@ -103,6 +97,7 @@ pub(super) fn follow(
     if (old, stood) != (&new, standing) {
         let is_turned = baseline.is_some_and(|baseline| baseline.is_turned(record));
         let revised_at = (is_old(record) && !old.handshake.is_attempt()).then_some(record.last_seen);
+        let time = conn.connection().map_or(time, Connection::began);
         let blank = Booking { time, revised_at, ..Booking::blank(record) };
         take_back(&blank, old, (stood, is_turned), out);
         let timed = Opening::of(record).filter(|_| !is_timed(old) && is_timed(&new));
@@ -114,6 +109,37 @@ pub(super) fn follow(
         }
     }
     Counted::As(standing)
+}
+
+/// How a connection is counted, unless that is final.
+#[inline]
+fn standing_count<'a>(
+    conn: &'a impl Tracked,
+    counted: Counted,
+    baseline: Option<&'a Baseline>,
+) -> Option<(&'a HandshakeOutcome, Standing)> {
+    let earlier = conn.connection().and_then(Connection::count);
+    let Counted::As(standing) = counted else { return earlier.map(|own| (&own.outcome, own.standing)) };
+    // Earlier releases kept a later piece's scope only with the pieces before it.
+    let scope = earlier.map_or(standing.scope, |earlier| earlier.standing.scope);
+    Some((baseline?.outcome.as_ref()?, Standing { scope, ..standing }))
+}
+
+/// Moves a later piece's count into the minute of `time`, at which late packets show its connection to have begun.
+#[cold]
+pub(super) fn move_to(
+    conn: &Full,
+    record: &Record,
+    (counted, baseline): (Counted, Option<&Baseline>),
+    time: CaptureTime,
+    out: &mut dyn TrackerOutput,
+) {
+    let Some((outcome, standing)) = standing_count(conn, counted, baseline) else { return };
+    let blank = Booking { time: conn.connection.began(), ..Booking::blank(record) };
+    take_back(&blank, outcome, (standing, false), out);
+    let counted = Some(standing.apply(Opening::untimed(outcome.handshake, outcome.path)));
+    let taps = [&outcome.taps[0][..], &outcome.taps[1]];
+    out.book(&Booking { time, taps, scope: standing.scope, counted, ..blank });
 }
 
 /// The standing of a count whose outcome goes from `old` to `new`.

@@ -300,14 +300,32 @@ impl<'a> Bookkeeper<'a> {
         self.marks.scope(conn, record, since.max(self.whole_since(conn, record))..now, self.time)
     }
 
-    /// Called before a late packet makes an entry begin at `first_seen`. If that is in another minute, so is its count.
-    pub fn backdate<const N: usize>(&mut self, entry: &mut Entry<N, Full>, first_seen: CaptureTime) {
-        let is_first_piece = entry.conn.connection.silent_since().is_none();
-        if is_first_piece
-            && first_seen.floor(MINUTE) < entry.conn.first_seen().floor(MINUTE)
-            && matches!(entry.reasons.counted(), Counted::As(_))
-            && let Some(booked) = self.withdraw(entry, self.time.horizon())
-        {
+    /// Called before a late packet makes an entry begin at `time`. If that is in another minute, so is its count.
+    pub fn backdate<const N: usize>(&mut self, entry: &mut Entry<N, Full>, time: CaptureTime) {
+        let connection = &entry.conn.connection;
+        if time.floor(MINUTE) >= connection.began().floor(MINUTE) {
+            return;
+        }
+        if connection.silent_since().is_some() {
+            let record = entry.record(self.time.rules());
+            let counted = (entry.reasons.counted(), entry.booked(&record, self.baselines));
+            count::move_to(&entry.conn, &record, (counted.0, counted.1.as_ref()), time, self.out);
+        } else if matches!(entry.reasons.counted(), Counted::As(_)) {
+            self.uncount(entry);
+        }
+    }
+
+    /// Makes an open first piece a later one of the `closed` connection, whose count then stands for both.
+    pub fn join<const N: usize>(&mut self, entry: &mut Entry<N, Full>, closed: Full) {
+        self.uncount(entry);
+        let mut closed = Entry { key: entry.key, sibling_id: 0, reasons: Default::default(), conn: closed };
+        self.backdate(&mut closed, entry.conn.first_seen());
+        entry.conn.exposed_since = entry.conn.exposed_since.min(closed.conn.exposed_since);
+        entry.conn.connection.follow(&closed.conn.connection, self.time.rules());
+    }
+
+    fn uncount<const N: usize>(&mut self, entry: &mut Entry<N, Full>) {
+        if let Some(booked) = self.withdraw(entry, self.time.horizon()) {
             entry.reasons.set_counted(Counted::No);
             entry.conn.baseline = Some(self.store_baseline(&booked, self.time.clock()));
         }

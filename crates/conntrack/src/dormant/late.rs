@@ -1,7 +1,7 @@
 //! Finds the closed connection that a late segment would have joined, so that it begins a later piece and is not counted again.
 
 use crosstap_packet::{Segment, TapId};
-use crosstap_tcp::LateClaim;
+use crosstap_tcp::{Connection, LateClaim, MAX_RETRY_SILENCE, Rules};
 use crosstap_timing::CaptureTime;
 
 use super::{Dormant, OVERTAKEN};
@@ -19,7 +19,7 @@ impl Dormant {
         has_closed
     }
 
-    /// The piece that a late segment begins, if a closed connection has a surer claim to it than `rival`.
+    /// The piece that a late segment begins, if a closed connection has a surer claim to it than `rival`. It has yet to take it.
     pub fn resume_late(
         &mut self,
         (key, hash): (&[u8], u64),
@@ -29,24 +29,56 @@ impl Dormant {
     ) -> Option<Full> {
         let mut claims = Vec::new();
         self.find_all(key, hash, |place, entry| {
+            let (closed, rules) = (entry.connection(), time.rules());
             let claim = if time.deadline(entry.last_seen()) > segment.time {
-                entry.connection().late_claim(tap, segment, time.rules())
-            } else if place.0 != OVERTAKEN && entry.last_seen() >= time.forgotten_before(segment.time) {
-                entry.connection().late_claim_by_numbers(tap, segment, time.rules())
+                closed
+                    .late_piece(segment.time)
+                    .and_then(|piece| Some((piece.late_claim(tap, segment, rules)?, piece)))
+            } else if place.0 != OVERTAKEN
+                && entry.last_seen() >= time.forgotten_before(segment.time)
+                && closed.is_only_near(tap, segment, rules)
+            {
+                closed.late_piece(segment.time).map(|piece| (LateClaim::NEAR, piece))
             } else {
                 None
             };
-            claims.extend(claim.map(|(claim, piece)| ((claim, entry.age_order()), place, entry, piece)));
+            claims.extend(
+                claim.map(|(claim, piece)| ((claim, entry.age_order()), place, entry.exposed_since(), piece)),
+            );
         });
-        let ((claim, _), (kind, slot), entry, mut piece) = claims.into_iter().max_by_key(|claim| claim.0)?;
-        if Some(claim) <= rival {
-            return None;
-        }
-        piece.take_late(tap, segment, time.rules());
-        let piece = Full { exposed_since: entry.exposed_since().min(segment.time), ..Full::new(piece) };
+        let ((claim, _), place, exposed_since, piece) = claims.into_iter().max_by_key(|claim| claim.0)?;
+        let yields = claim == LateClaim::NEAR && self.would_resume(key, hash, tap, segment, time);
+        (Some(claim) > rival && !yields).then(|| self.take(hash, place, exposed_since, piece))
+    }
+
+    /// Takes out the closed connection on `key` that is the same as an `open` one, as its next piece.
+    pub fn take_same(
+        &mut self,
+        (key, hash): (&[u8], u64),
+        open: &Connection,
+        time: &Timeline,
+    ) -> Option<Full> {
+        let mut found = Vec::new();
+        self.find_all(key, hash, |place, entry| {
+            let piece = entry.connection().late_piece(entry.last_seen());
+            let piece = piece
+                .filter(|piece| are_one([(open, !open.may_go_on()), (piece, place.0 == OVERTAKEN)], time));
+            found.extend(piece.map(|piece| (entry.age_order(), place, entry.exposed_since(), piece)));
+        });
+        let (_, place, exposed_since, piece) = found.into_iter().max_by_key(|found| found.0)?;
+        Some(self.take(hash, place, exposed_since, piece))
+    }
+
+    fn take(
+        &mut self,
+        hash: u64,
+        (kind, slot): (usize, u32),
+        exposed_since: CaptureTime,
+        piece: Connection,
+    ) -> Full {
         let Dormant { established, attempts, strays, overtaken, hasher, .. } = self;
         [established, attempts, strays, overtaken][kind].remove(hash, slot, hasher);
-        Some(piece)
+        Full { exposed_since, ..Full::new(piece) }
     }
 
     /// Shows `visit` each entry with its table and its slot.
@@ -76,4 +108,36 @@ impl Dormant {
         }
         count > 0
     }
+}
+
+/// Whether a connection with late packets may resume.
+pub(super) fn may_resume(connection: &Connection, time: &Timeline) -> bool {
+    connection.may_go_on()
+        && (!connection.is_half_open() || connection.may_have_succeeded() || may_back_off(connection, time))
+}
+
+/// By the timeout that ends its record, which need not be the present one.
+fn may_back_off(connection: &Connection, time: &Timeline) -> bool {
+    let latest = connection.latest();
+    connection.may_back_off(&Rules {
+        idle_timeout: time.deadline(latest).saturating_since(latest),
+        ..*time.rules()
+    })
+}
+
+/// Whether two connections would have been one, had their packets come in order. Each comes with whether it has ended for good.
+fn are_one(mut both: [(&Connection, bool); 2], time: &Timeline) -> bool {
+    both.sort_by_key(|(connection, _)| connection.began());
+    let [(earlier, has_ended), (later, _)] = both;
+    let (last, next) = (earlier.latest(), later.began());
+    let resumes = || match later.has_syn() {
+        true => may_back_off(earlier, time) && next.saturating_since(last) <= MAX_RETRY_SILENCE,
+        false => may_resume(earlier, time),
+    };
+    (next < time.deadline(last) || (!has_ended && last >= time.forgotten_before(next) && resumes()))
+        && later.continues(earlier, time.rules())
+}
+
+pub(crate) fn are_one_if_open(both: [&Connection; 2], time: &Timeline) -> bool {
+    are_one(both.map(|connection| (connection, !connection.may_go_on())), time)
 }

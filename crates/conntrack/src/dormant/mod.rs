@@ -15,6 +15,7 @@ use crosstap_tcp::{Connection, MAX_RETRY_SILENCE, is_retry_due, may_be_establish
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::eviction::is_of_handshake;
+pub(crate) use self::late::are_one_if_open;
 use crate::event::{CloseCause, Closed};
 use crate::marks::FeedMarks;
 use crate::marks::exposure::exposure;
@@ -124,16 +125,18 @@ impl Dormant {
         marks: &mut FeedMarks,
         time: &Timeline,
     ) {
-        let may_resume = can_resume(&closed.entry.conn, closed.record, time);
+        let (conn, is_late) = (&closed.entry.conn, marks.has_late_packets(closed.hash, closed.window.start));
+        let may_resume = can_resume(conn, closed.record, time)
+            || (is_late && conn.read(time.rules(), |connection| late::may_resume(connection, time)));
         if may_resume {
             self.fall_silent(closed, standing, time);
         } else if matches!(closed.cause, CloseCause::Idle | CloseCause::Evicted) {
             self.leave_trace(closed, marks, time);
         }
-        let Record { c2s, s2c, last_seen, .. } = closed.record;
-        if marks.owed.concerns(c2s.taps.iter().chain(&s2c.taps).copied(), *last_seen)
+        let (Record { c2s, s2c, .. }, last_seen) = (closed.record, conn.latest());
+        if marks.owed.concerns(c2s.taps.iter().chain(&s2c.taps).copied(), last_seen)
             && closed.cause == CloseCause::Idle
-            && !(may_resume && is_wanted(*last_seen, time))
+            && !(may_resume && is_wanted(last_seen, time))
         {
             self.remember(closed, OVERTAKEN, standing, time);
         }
@@ -225,7 +228,7 @@ impl Dormant {
         put_state: impl FnOnce(&mut Vec<u8>),
     ) {
         let Closed { entry, hash, record, .. } = *closed;
-        let (exposure, last_seen) = (exposure(&entry.conn, record, time), record.last_seen);
+        let (exposure, last_seen) = (exposure(&entry.conn, record, time), entry.conn.latest());
         if kind != OVERTAKEN
             && (!is_wanted(last_seen, time) || last_seen < swept_before(time, closed.settled)[kind])
         {

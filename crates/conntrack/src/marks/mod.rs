@@ -112,7 +112,12 @@ impl FeedMarks {
     #[inline]
     pub fn has_outage(&mut self, hash: u64, window: Range<CaptureTime>) -> bool {
         let since = window.start;
-        self.outages.overlap(window) || self.late_keys.taps_by_hash(hash, since).next().is_some()
+        self.outages.overlap(window) || self.has_late_packets(hash, since)
+    }
+
+    #[inline]
+    pub fn has_late_packets(&self, hash: u64, since: CaptureTime) -> bool {
+        self.late_keys.taps_by_hash(hash, since).next().is_some()
     }
 
     /// Whether a connection may lack what `tap` showed of it in `window`, or has had that late.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_tcp::{MAX_BACK_OFF, MAX_RETRY_SILENCE, Rules};
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use super::{Period, Schedule, before, begun, lapse, lapsed_before};
 
@@ -53,6 +53,12 @@ impl Timeline {
     #[inline]
     pub fn rules(&self) -> &Rules {
         &self.rules
+    }
+
+    /// Puts the rules of a late packet at `time` in force, or with `None` those of the current period again.
+    pub fn use_rules_of(&mut self, time: Option<CaptureTime>) {
+        let period = time.map_or(self.current, |time| self.schedule.at(time.saturating_add(MICROSECOND)));
+        self.rules = self.schedule.rules(period);
     }
 
     /// Every record that was due by this time has been closed.

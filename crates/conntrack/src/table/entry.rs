@@ -149,6 +149,12 @@ pub(crate) trait Tracked: Sized {
         self.connection().is_some_and(Connection::is_stray)
     }
 
+    /// The last packet of all its pieces.
+    #[inline]
+    fn latest(&self) -> CaptureTime {
+        self.connection().map_or(self.last_seen(), Connection::latest)
+    }
+
     /// The sum of its RTT samples, and their number.
     fn rtt_samples(&self) -> (u64, u32) {
         (0, 0)

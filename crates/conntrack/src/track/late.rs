@@ -37,6 +37,7 @@ impl Tracker {
                 self.state.marks.late_keys.insert(hash, tap, self.state.time.clock());
             });
         }
+        self.state.time.use_rules_of(Some(step.start));
         let (TrackerScratch { reader, batch, .. }, slots) = (scratch, &mut Vec::new());
         RecordOutlet::with(out, |out| {
             reader.read(step, slices, batch, |batch| {
@@ -58,6 +59,7 @@ impl Tracker {
                 }
             });
         });
+        self.state.time.use_rules_of(None);
     }
 
     /// A key is needed for as long as a new connection's marks can reach back to its late packets, and then while it has any

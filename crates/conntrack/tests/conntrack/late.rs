@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crosstap_conntrack::Schedule;
+use crosstap_conntrack::{Period, Schedule};
 use crosstap_packet::{Flags, FlowKey, Side, TapId};
 use crosstap_record::{Handshake, PartialReason, PartialScope, Path, Record};
 use crosstap_slice::Grid;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
-use crosstap_verify::{is_behind, late_connections_count_once};
+use crosstap_verify::{LateTaps, Wait, is_behind, late_connections_count_once};
 use rand::prelude::*;
 
 use crate::drive::{Shard, end_of, sightings_in, sorted, steps};
@@ -87,6 +87,18 @@ impl Run {
             }
         }
         (sorted(shard.finish(position + 2 * DEFAULTS.idle_timeout)), shard.sums)
+    }
+
+    fn late_taps(&self) -> LateTaps {
+        let wait = |&Stall { tap, ref span, pace }: &Stall| {
+            let paid = span.end + (span.end - span.start) / (pace - 1) + 3 * self.step;
+            Wait { tap, span: span.start..paid, backlog: span.start..paid, is_silence: true }
+        };
+        LateTaps {
+            waits: self.stalls.iter().map(wait).collect(),
+            schedule: self.schedule.clone(),
+            is_memory_short: false,
+        }
     }
 
     fn without_stalls(&self, sightings: &[Sighting]) -> (Vec<Record>, Sums) {
@@ -187,6 +199,25 @@ fn late_packets_of_a_connection_whose_record_has_left_make_a_later_piece() {
 }
 
 #[test]
+fn a_connection_whose_record_has_left_is_counted_in_the_minute_of_its_late_syn() {
+    let mut sightings = transfer(1, [1, 0], 60..61);
+    sightings[0].1.segment.time = at(60) - MS;
+    let (records, sums) = Run::with_stall(1, 58..82).play(&in_order(sightings));
+    assert_eq!((records.len(), sums.by_minute("connections")), (2, [1, 0]));
+}
+
+#[test]
+fn a_connection_that_began_anew_on_time_becomes_a_later_piece_once_late_tries_tie_it_to_the_first() {
+    let tries = [(0, 50), (1, 60)].map(|(tap, second)| (tap, Endpoints::new(1, 7).syn(at(second))));
+    let sightings = in_order([tries.to_vec(), transfer(1, [0, 0], 70..100)].concat());
+    for stall in [52..72, 52..92] {
+        let (records, sums) = Run::with_stall(1, stall).play(&sightings);
+        assert!(records[1..].iter().all(|own| own.resumed_from == Some(at(50))), "{records:?}");
+        assert_eq!(sums.by_minute("connections"), [1, 0]);
+    }
+}
+
+#[test]
 fn a_slow_retry_of_tries_that_came_late_is_partial() {
     let tries = [10, 11, 13, 17, 25, 55].map(|second| (1, Endpoints::new(1, 7).syn(at(second))));
     let (records, _) = Run::with_stall(1, 10..20).play(&tries);
@@ -274,21 +305,39 @@ fn unruly_late_packets_are_counted_once_change_no_whole_record_and_survive_failo
     assert!(behind > 1000 && whole > 1000, "{behind} {whole}");
 }
 
+/// Every other seed changes the timeouts.
 #[test]
 fn generated_connections_with_late_packets_keep_their_times_their_taps_and_one_count() {
-    for seed in seeds(4) {
+    for seed in seeds(6).chain([15, 18, 22]) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let profile =
-            format!("carrier,packets=20,data=30%,seed={seed},taps=4,pps=1000,duration=60s,start=1800000000");
-        let sightings = traffic::generated(&profile);
-        let stalls = random_stalls(rng, at(5)..at(30), 26 * SECOND, 4);
-        let run = Run { stalls, fails_after: 3, ..Run::with_stall(0, 0..0) };
-        let ((records, sums), (right, _)) = (run.play(&sightings), run.without_stalls(&sightings));
-        assert_eq!(sums.totals(), Sums::of(&records).totals(), "seed {seed}");
+        let profile = "carrier,packets=12,data=50%,taps=6,pps=300,duration=100s,silent=60,silence=1m";
+        let sightings = traffic::generated(&format!("{profile},seed={seed},start=1800000000"));
+        let stalls = random_stalls(rng, at(5)..at(60), 26 * SECOND, 6);
+        let (mut run, mut from) = (Run { stalls, fails_after: 3, ..Run::with_stall(0, 0..0) }, START);
+        for _ in 0..seed % 2 * 3 {
+            from += 2 * SECOND * rng.random_range(1..16);
+            let [idle_timeout, resume_window] =
+                [[2, 5, 18, 40], [0, 10, 600, 600]].map(|all| SECOND * *all.choose(rng).unwrap());
+            run.schedule.change(Period { from, idle_timeout, resume_window });
+        }
+        let ((records, sums), (right, right_sums)) = (run.play(&sightings), run.without_stalls(&sightings));
+        if seed % 2 == 0 {
+            assert_eq!(sums.totals(), Sums::of(&records).totals(), "seed {seed}");
+            assert_eq!(
+                sums.by_minute::<2>("connections"),
+                right_sums.by_minute("connections"),
+                "seed {seed}"
+            );
+        }
+        assert_eq!(
+            sums.sum("connections", |_| true),
+            Sums::of(&records).totals()["connections"],
+            "seed {seed}"
+        );
         let right = by_key(&right);
         for (key, own) in by_key(&records) {
             assert_eq!(
-                late_connections_count_once(&own, &right[&key], &DEFAULTS.into()),
+                late_connections_count_once(&own, &right[&key], &run.late_taps()),
                 Ok(()),
                 "seed {seed}"
             );

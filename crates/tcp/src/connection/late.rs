@@ -5,7 +5,6 @@
 //! tap or direction, a step of the handshake, an ending or a jump.
 
 use crosstap_packet::{Segment, TapId};
-use crosstap_timing::CaptureTime;
 
 use super::{Connection, Form, FullState, SeenFlags};
 use crate::fit::CLOSE;
@@ -14,16 +13,11 @@ use crate::seq::{MAX_JUMP, SegmentExt};
 use crate::{Bound, Packets, Rules};
 
 impl Connection {
-    /// Whether it, or the piece before it, has had a packet after `time`.
-    pub fn has_passed(&self, time: CaptureTime) -> bool {
-        self.last_seen() > time || self.silent_since() == Some(self.first_seen())
-    }
-
     /// Takes a late segment that it has claimed. Its record begins no later than that.
     pub fn take_late(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         // The compact form holds only times that ascend.
         self.edit(rules, |full| {
-            full.first = full.first.min(segment.time);
+            full.backdate(segment.time);
             full.halves.iter_mut().for_each(|sender| sender.sample = Default::default());
         });
         let is_counted = match &mut self.0 {

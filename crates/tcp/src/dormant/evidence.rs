@@ -59,7 +59,7 @@ impl FullState {
     }
 
     /// Whether no tap has seen the client of a handshake, which may then have succeeded unseen.
-    fn shows_only_answers(&self) -> bool {
+    pub(super) fn shows_only_answers(&self) -> bool {
         self.halves.iter().all(|sender| sender.has(SeenFlags::SYN_ACK) || !sender.has(SeenFlags::POSITION))
     }
 

@@ -7,12 +7,13 @@
 mod count;
 mod evidence;
 mod half;
+mod late;
 mod origin;
 mod outlook;
 mod pieces;
 mod record;
 
-use crosstap_packet::{Flags, FlowKey, Segment, Side, TapId};
+use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, Record, Standing};
 use crosstap_timing::{CaptureTime, ShortMicros};
 
@@ -21,7 +22,7 @@ use self::origin::{ConnectionOrigin, get_side_rtts, put_side_rtts};
 use crate::connection::{FullState, SeenFlags};
 use crate::rtt::RttEstimate;
 use crate::stored::{StateReader, Stored};
-use crate::{Connection, LateClaim, Rules};
+use crate::{Connection, Rules};
 
 pub use self::count::EarlierCount;
 pub use self::half::{Revival, StreamStanding};
@@ -64,31 +65,6 @@ impl DormantState<'_> {
         self.check(tap, segment, rules, &mut false).is_some()
     }
 
-    /// As [`Connection::late_claim`], with the piece that a late segment would begin. That has yet to take it.
-    pub fn late_claim(self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<(LateClaim, Connection)> {
-        let piece = self.wake(segment.time, Detail::All)?;
-        let began = piece.resumed()?.origin.first.min(self.last_seen);
-        Some((piece.claim_during(began..=self.last_seen, tap, segment, rules)?, piece))
-    }
-
-    /// The same for a segment from its silence that does not resume it, although its numbers are near. An earlier piece of late
-    /// segments leaves them ahead of the rest.
-    pub fn late_claim_by_numbers(
-        self,
-        tap: TapId,
-        segment: &Segment,
-        rules: &Rules,
-    ) -> Option<(LateClaim, Connection)> {
-        let mut is_near = false;
-        if self.check(tap, segment, rules, &mut is_near).is_some()
-            || !is_near
-            || segment.flags.any(Flags::SYN)
-        {
-            return None;
-        }
-        Some((LateClaim::NEAR, self.wake(segment.time, Detail::All)?))
-    }
-
     fn check(self, tap: TapId, segment: &Segment, rules: &Rules, is_in_doubt: &mut bool) -> Option<()> {
         let numbers = self.wake(segment.time, Detail::Numbers)?;
         let full = numbers.full().ok()?;
@@ -128,6 +104,7 @@ impl DormantState<'_> {
         full.resumed = Some(Box::new(Resumed {
             origin,
             silence,
+            overlap: self.last_seen.saturating_since(now),
             positions,
             side_rtts: get_side_rtts(input)?,
             earlier_taps: distinct(earlier_taps),
@@ -149,18 +126,19 @@ impl Connection {
         out: &mut Vec<u8>,
     ) {
         let side_rtts = self.read(rules, |full| {
-            ConnectionOrigin::of(key, record).put_before(full.last, out);
+            ConnectionOrigin::of(key, record, self.began()).put_before(self.latest(), out);
             match full.rtt.estimate() {
                 RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => {
                     round_trip.as_micros().saturating_add(1).put(out)
                 }
                 RttEstimate::Unknown => 0u32.put(out),
             }
-            full.put_dormant_halves(
-                SeenFlags::PLAIN_ACK
-                    .only_if(may_be_established(record) && !is_retry_due(record, record.first_seen, rules)),
-                out,
-            );
+            let is_assumed = match record.resumed_from {
+                None => may_be_established(record) && !is_retry_due(record, record.first_seen, rules),
+                // Only pieces of late packets can be so close together.
+                Some(_) => self.may_have_succeeded() && !self.may_back_off(rules),
+            };
+            full.put_dormant_halves(SeenFlags::PLAIN_ACK.only_if(is_assumed), out);
             [Side::Low, Side::High].map(|side| full.known_side_rtt(side))
         });
         let count = EarlierCount::after(record, self.count(), standing);
@@ -185,11 +163,6 @@ impl Connection {
     /// Why the pieces before this one were partial, apart from outages.
     pub fn inherited_reasons(&self) -> PartialReasons {
         self.resumed().map_or_else(PartialReasons::default, |resumed| resumed.origin.reasons)
-    }
-
-    /// The first packet of all its pieces.
-    pub(crate) fn began(&self) -> CaptureTime {
-        self.resumed().map_or(self.first_seen(), |resumed| resumed.origin.first.min(self.first_seen()))
     }
 
     /// The last packet of the piece before this one.

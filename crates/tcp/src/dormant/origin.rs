@@ -13,6 +13,8 @@ use crate::stored::{StateReader, Stored};
 pub struct ConnectionOrigin {
     /// When the first piece began.
     pub(super) first: CaptureTime,
+    /// When any piece began. Only late packets make that earlier.
+    pub(super) earliest: CaptureTime,
     pub client: Side,
     /// `None` if the roles are guessed.
     pub(crate) client_isn: Option<u32>,
@@ -25,6 +27,8 @@ pub struct ConnectionOrigin {
 pub struct Resumed {
     pub origin: ConnectionOrigin,
     pub(super) silence: Micros,
+    /// For how long they went on after its first packet, which was late.
+    pub(super) overlap: Micros,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
     /// By side: the earlier pieces' [`FullState::known_side_rtt`], while the same taps time the connection.
@@ -34,8 +38,9 @@ pub struct Resumed {
 }
 
 impl ConnectionOrigin {
-    pub(super) fn of(key: &FlowKey, record: &Record) -> ConnectionOrigin {
+    pub(super) fn of(key: &FlowKey, record: &Record, earliest: CaptureTime) -> ConnectionOrigin {
         ConnectionOrigin {
+            earliest,
             first: record.resumed_from.unwrap_or(record.first_seen),
             client: if record.client == key.endpoint(Side::Low) { Side::Low } else { Side::High },
             client_isn: record.client_isn,
@@ -50,17 +55,37 @@ impl ConnectionOrigin {
     pub(super) fn put_before(&self, now: CaptureTime, out: &mut Vec<u8>) {
         (now.wrapping_since(self.first), self.client).put(out);
         (self.client_isn, u32::from(self.reasons.0)).put(out);
+        self.first.wrapping_since(self.earliest).put(out);
     }
 
     pub(super) fn get_before(now: CaptureTime, input: &mut StateReader) -> Option<ConnectionOrigin> {
         let (age, client) = Stored::get(input)?;
         let (client_isn, reasons): (_, u32) = Stored::get(input)?;
         let reasons = PartialReasons(reasons.try_into().ok()?);
-        Some(ConnectionOrigin { first: now.wrapping_sub(age), client, client_isn, reasons })
+        let first = now.wrapping_sub(age);
+        Some(ConnectionOrigin {
+            first,
+            earliest: first.wrapping_sub(input.since(6)?),
+            client,
+            client_isn,
+            reasons,
+        })
     }
 }
 
 impl Resumed {
+    /// The last packet of the pieces before one that begins at `first`.
+    #[inline]
+    pub(super) fn earlier_last(&self, first: CaptureTime) -> CaptureTime {
+        first.saturating_sub(self.silence).saturating_add(self.overlap)
+    }
+
+    pub(super) fn begin_at(&mut self, first: CaptureTime, earlier_last: CaptureTime) {
+        (self.silence, self.overlap) =
+            (first.saturating_since(earlier_last), earlier_last.saturating_since(first));
+        self.origin.earliest = self.origin.earliest.min(first);
+    }
+
     /// Whether the earlier pieces left no handshake pending. No stray SYN-ACK makes the connection an attempt again.
     pub fn is_past_handshake(&self) -> bool {
         self.count.as_ref().is_none_or(|count| !count.outcome.handshake.is_pending())
@@ -95,6 +120,7 @@ impl Resumed {
         self.earlier_taps.put(out);
         self.count.put(out);
         put_side_rtts(self.side_rtts, out);
+        self.overlap.put(out);
     }
 
     pub fn get_before(now: CaptureTime, input: &mut StateReader) -> Option<Resumed> {
@@ -102,7 +128,8 @@ impl Resumed {
         let silence = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
         let (earlier_taps, count) = Stored::get(input)?;
-        Some(Resumed { origin, silence, positions, side_rtts: get_side_rtts(input)?, earlier_taps, count })
+        let (side_rtts, overlap) = (get_side_rtts(input)?, input.since(6)?);
+        Some(Resumed { origin, silence, overlap, positions, side_rtts, earlier_taps, count })
     }
 }
 

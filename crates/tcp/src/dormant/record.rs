@@ -9,7 +9,7 @@ impl Resumed {
     /// Turns the record of `full`, whose client is the origin's, into a later piece's.
     #[cold]
     pub fn amend(&self, full: &FullState, record: &mut Record) {
-        let ConnectionOrigin { first, client, client_isn, reasons } = self.origin;
+        let ConnectionOrigin { first, client, client_isn, reasons, .. } = self.origin;
         (record.resumed_from, record.handshake) = (Some(first), Handshake::Midstream);
         (record.client_isn, record.roles_guessed) = (client_isn, client_isn.is_none());
         record.partial_reasons.0 |= reasons.0;

@@ -47,7 +47,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         exported.sort_by_key(|record| record.first_seen);
         judge.counted_once(key, exported);
         judge.one_record(exported, reference);
-        if let Err(difference) = late_connections_count_once(exported, reference, &expected.schedule) {
+        if let Err(difference) = late_connections_count_once(exported, reference, &expected.late) {
             judge.verdict.require(false, Check::OneRecord, || difference);
         }
         for record in exported.iter() {

@@ -173,6 +173,14 @@ pub const OF_LATE_TAPS: &[Tampering] = &[
         (second.0.c2s.sightings, second.0.s2c.sightings) = (1, 0);
         evidence.records.push(second);
     }),
+    ("a record that only closed in a debt is wrong", Check::OneRecord, |evidence| {
+        let is_spared = |record: &&mut Record| {
+            is_behind(record)
+                && record.partial_scope() == Some(PartialScope::OtherTaps)
+                && record.rtt_samples > 0
+        };
+        records(evidence, true).filter(is_spared).for_each(|record| record.rtt_samples += 1);
+    }),
     ("more connections than have late packets are counted with another path", Check::Summaries, |evidence| {
         let record = records(evidence, true).next().unwrap().clone();
         let [counted, replaced] =

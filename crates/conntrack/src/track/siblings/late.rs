@@ -5,11 +5,13 @@
 
 use crosstap_packet::batch::KeyPackets;
 use crosstap_packet::{Segment, TapId};
-use crosstap_tcp::{Bound, Packets, Siblings};
+use crosstap_tcp::{Bound, Connection, Packets, Siblings};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::{SiblingSet, Sightings, list_in_order};
 use crate::booking::lines::next_line;
+use crate::dormant::are_one_if_open;
+use crate::event::CloseCause;
 use crate::table::entry::{Entry, EntryReasons, MAX_SIBLINGS};
 
 impl<const N: usize> SiblingSet<'_, '_, N> {
@@ -28,13 +30,15 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
     }
 
     fn absorb_late(&mut self, packets: &mut impl Packets) {
+        let mut is_in_turn = true;
         while let Some(now) = packets.next_time(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
             self.close_expired(now);
             if !self.is_out_of_turn(now) {
-                return self.absorb(packets);
+                self.absorb(packets);
+                break;
             }
-            let Some((tap, segment)) = packets.pop(Bound::NONE) else { return };
+            let Some((tap, segment)) = packets.pop(Bound::NONE) else { break };
             if let Some(taker) = self.place_late(tap, &segment) {
                 let period = Bound { last: next_line(now) - MICROSECOND, ..Bound::NONE };
                 let rules = *self.state.time.rules();
@@ -43,11 +47,15 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
             if self.slots.len() > 1 {
                 self.sort();
             }
+            is_in_turn = false;
+        }
+        if !is_in_turn {
+            self.join_pieces();
         }
     }
 
     fn is_out_of_turn(&self, now: CaptureTime) -> bool {
-        (0..self.slots.len()).any(|member| self.read(member, |known| known.has_passed(now)))
+        (0..self.slots.len()).any(|member| self.read(member, Connection::latest) > now)
             || self.state.dormant.has_closed_since(self.key, self.hash, now, &self.state.time)
             || (self.slots.is_empty() && self.state.dormant.concerns(self.key, self.hash))
     }
@@ -58,32 +66,58 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         let claim =
             |member| Some((self.read(member, |known| known.late_claim(tap, segment, &rules))?, member));
         let best = (0..self.slots.len()).filter_map(claim).max();
-        if self.slots.len() < MAX_SIBLINGS
+        let taker = if self.slots.len() < MAX_SIBLINGS
             && let Some(conn) = self.state.dormant.resume_late(
                 (self.key, self.hash),
                 (tap, segment),
                 best.map(|(claim, _)| claim),
                 &self.state.time,
-            )
-        {
-            self.state.marks.note_exposure(conn.exposed_since);
+            ) {
             let entry =
                 Entry { key: *self.key, sibling_id: self.free_id(), reasons: EntryReasons::default(), conn };
             self.slots.push(self.store.insert(self.hash, entry, &self.state.hasher));
-            Some(self.slots.len() - 1)
+            self.slots.len() - 1
         } else if let Some((_, taker)) = best {
             self.begin_piece(taker, segment.time);
             self.prepare_full(taker);
-            let mut keeper = self.state.bookkeeper(self.out);
-            self.store.tables.full.update(self.slots[taker], |entry| {
-                keeper.backdate(entry, segment.time);
-                entry.conn.exposed_since = entry.conn.exposed_since.min(segment.time);
-            });
-            self.edit(taker, |connection| connection.take_late(tap, segment, &rules));
-            Some(taker)
+            taker
         } else {
             self.open_beside(tap, segment);
-            None
+            return None;
+        };
+        let mut keeper = self.state.bookkeeper(self.out);
+        self.store.tables.full.update(self.slots[taker], |entry| {
+            keeper.backdate(entry, segment.time);
+            entry.conn.exposed_since = entry.conn.exposed_since.min(segment.time);
+        });
+        self.edit(taker, |connection| connection.take_late(tap, segment, &rules));
+        Some(taker)
+    }
+
+    /// Late packets can show that two of the key's connections are one. If either is an open first piece, it becomes a later
+    /// piece of the other. That one must have closed, or closes now.
+    fn join_pieces(&mut self) {
+        let mut member = self.slots.len();
+        while member > 0 && (self.slots.len() > 1 || self.state.dormant.may_hold(self.hash)) {
+            member -= 1;
+            if !self.read(member, |own| own.silent_since().is_none() && !own.is_flooded()) {
+                continue;
+            }
+            let own = self.read(member, Connection::clone);
+            let is_same = |&other: &usize| {
+                other != member && self.read(other, |other| are_one_if_open([&own, other], &self.state.time))
+            };
+            if let Some(other) = (0..self.slots.len()).find(is_same) {
+                self.close(other, CloseCause::Idle);
+                member -= usize::from(other < member);
+            }
+            if let Some(closed) = self.state.dormant.take_same((self.key, self.hash), &own, &self.state.time)
+            {
+                self.prepare_full(member);
+                self.state.marks.note_exposure(closed.exposed_since);
+                let mut keeper = self.state.bookkeeper(self.out);
+                self.store.tables.full.update(self.slots[member], |entry| keeper.join(entry, closed));
+            }
         }
     }
 }
