@@ -94,6 +94,37 @@ A swapped original fills a hole, so it was listed as a retransmission, and its r
 Such originals are no longer listed. With the first tap's stamps swapped, 102 packets counted twice, because a tap that shows a newer packet stops waiting for older ones.
 The census knows that it has stopped, so an older packet is now still a copy there. Both counts are 0. Taking every old packet at such a tap for a copy hid the retransmissions that a first mirror drops.
 
+## Layers and moves without matching
+
+**Problem.** On new captures the gate against 0.8.0 failed 17 cells, 7 of them for sprayed taps behind sprayed taps. The ledger's matching undercounted duplicate ACKs there, and long directions had no loss counts at all.
+The tests of a move had only ever kept the TTLs. With other TTLs and bare headers, up to 288 of 1,000 uploads had a wrong count and no mark.
+
+**Choice.** Both need no matching. The taps with one TTL show each packet once, so each TTL is analysed apart, as parallel taps are (`ledger/by_ttl.rs`). And two routes that no packet has both passed add up (`ledger/moved.rs`).
+
+| Each by itself | Before | After |
+|---|---|---|
+| Layers: the gate's error in `packets`; in `retransmissions`; connections without a usable record | 112; 1,332; 20 | 26; 36; 4, and 0 once ledgers stayed open |
+| Two routes: wrong of 1,000 uploads with bare headers and three more hops | 258, and 144 marked | 3, and none marked |
+| The other direction shows a move that has had only retransmissions | 3 | 0 |
+
+| Option that lost | Why |
+|---|---|
+| Tell a bridge from a layer by the vantages' own count | They had lost a third of the ACKs of a sprayed direction. Packets that two taps of one TTL both show are counted instead |
+| Lend a new layer another tap's SYN | A slow clock then showed its own, and 44 of 1,000 had a packet too many |
+| Let the layers overrule the links' loss after any move | A dead link lost its loss |
+| Give `reordered` in long layered directions | It would pass two more cells of the gate. But a longer branch looks just like a held segment. 0.8.0 gave a figure only where a clock that was 250 ms off hid the layers from it |
+
+The gate's other cells:
+
+| Cell | Cause | Cure |
+|---|---|---|
+| Mean RTT in series, 3,452 → 4,676 ms | Uploads bound no clock from an ACK to the next segment. Of two equal choices the solver moved two clocks apart | It prefers moves that are alike |
+| 19 null retransmissions behind a merging tap | A short segment passed for a smaller cut | Not after a full one that has just been resent |
+| `reordered`, sprayed, 36 → 63 | A held segment that followed on from its tap's last passed for the old tap of a move | Null if that tap has skipped, and has kept pace within 1 ms: 38. Without the second condition it was 15, but 2% of the directions became null |
+| `reordered`, late copies, 29 → 41 | The round trip was taken from the SYN's copy | From the SYN |
+| Two `unwatched` records with seed 90210 | The gate's late copies outlasted a file's originals, which no capture does. So bytes seemed to be missing before its end | The gate cuts those copies off. Forgiving any gap near a file's end hid a true one |
+| 53 false retransmissions with seed 31337 | A bare retransmission ended the wait for a late mirror's first copies | Not while the receiver asks for one |
+
 ## What is left
 
 | Situation | What is known |
@@ -101,5 +132,5 @@ The census knows that it has stopped, so an older packet is now still a copy the
 | A segment that is lost behind a merging first tap | It was only shown within a frame, so `packets` lacks it |
 | Frames merged at one tap, behind an MTU black hole with probing | On Linux TCP, 49 of 60 such directions have null loss counts, although another tap shows the parts |
 | A mirror that drops 1 packet in 30 | `packets` was one too high in about 1 of 100 uploads, before the census |
-| A move to other taps, or sprayed layers | Up to 1 in 100 uploads has a wrong count, and up to 2.4 with uncorrected clocks |
-| A middle mirror that drops 1 to 20% of the packets | If it misses an original that is then lost, the link before it gets the loss: 7, 23 and 52 of 269 if it drops 1, 5 and 9% |
+| A move to other taps, or sprayed layers | Up to 3 in 1,000 uploads have a wrong count, nearly all with clocks 120 ms apart. A SYN that is resent over another branch starts no layers |
+| Sprayed uploads whose second tap's clock is 250 ms slow | Too few handshakes are sampled to bound it, so 9 of 24 mean RTTs were null. Timestamp echoes could bound it, but a coarse tick would move true clocks |

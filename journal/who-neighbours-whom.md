@@ -45,10 +45,12 @@ Jitter also reversed taps against their repeats, and 84 of the 400 losses then l
 
 A tester (a model) found that a middle mirror which keeps 80 to 99% put up to a fifth of the next link's loss on the sound link before it. It need only miss one of a lost segment's two transmissions.
 Most short connections show no other miss, so the report decides: twice the tap's missed share, times the loss behind it, is in doubt on both links. A record names the taps around a mirror that has skipped enough to explain its loss.
+Its misses in the other direction count too, and so does a retransmission that only the next tap shows. On Linux TCP that took the records which name the sound link from 12 to 3 of 1,780.
 Distrusting a mirror at its first miss was not built, since one dropped frame would then cost a long connection all its links' loss.
 
 ## What is left
 
 A record cannot ask the others. It names no link if a packet went against the order of the round trip, but with jitter of 4 ms up to 34 of those 400 name the outer two taps. The loss does lie between those.
 A short connection whose only loss a sampled mirror has hidden can name the link before that mirror, as 3 to 24 of 400 do. That is the limit of any mirror that drops packets.
-A route that flaps round the middle tap passes for a sampled mirror, so its bypass is not listed. That is open.
+A route that flaps round the middle tap passes for a sampled mirror, so its bypass is not listed. A mirror that pauses gives the same headers.
+Naming the outer taps for every single loss would end the false names, but sound mirrors would lose most of their answers.

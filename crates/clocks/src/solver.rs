@@ -108,7 +108,11 @@ impl Bounds {
             let other = left.moves_in(&order);
             let [(moved, amounts), (others_moved, others_amounts)] =
                 [&moves, &other].map(|own| faults_of(own));
-            if others_moved <= moved && others_amounts < amounts {
+            let total = |all: &[Option<i64>]| {
+                all.iter().flatten().fold(0u64, |sum, by| sum.saturating_add(by.unsigned_abs()))
+            };
+            let is_no_further = total(&other).saturating_sub(total(&moves)) <= total(&moves) / ALIKE;
+            if others_moved <= moved && others_amounts < amounts && is_no_further {
                 moves = other;
             }
         }

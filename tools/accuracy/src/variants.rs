@@ -75,8 +75,11 @@ impl fmt::Display for Variant {
 impl Variant {
     /// Twins are not in the truth, so the score leaves out which taps saw what.
     pub fn score(self, scenario: &Scenario, feeds: &[Feed]) -> Result<Score> {
-        let taps = self.apply(feeds).into_iter().map(Feed::into_tap).collect();
-        Ok(Score { wrong_taps: 0, ..scenario.score(&Records::from_taps(taps, IDLE_TIMEOUT)?) })
+        Ok(Score { wrong_taps: 0, ..scenario.score(&self.records(feeds)?) })
+    }
+
+    pub fn records(self, feeds: &[Feed]) -> Result<Records> {
+        Records::from_taps(self.apply(feeds).into_iter().map(Feed::into_tap).collect(), IDLE_TIMEOUT)
     }
 
     pub fn apply(self, feeds: &[Feed]) -> Vec<Feed> {
@@ -119,7 +122,10 @@ impl Variant {
                     };
                     packet
                 };
+                let end = feed.packets.iter().map(|packet| packet.segment.time).max()?;
                 feed.packets = feed.packets.iter().flat_map(|&packet| [packet, later(packet)]).collect();
+                // A capture that went on for the late copies would have shown further originals too.
+                feed.packets.retain(|packet| self.change != Change::LateMirror || packet.segment.time <= end);
                 feed.packets.sort_by_key(|packet| packet.segment.time);
                 if self.change == Change::MergedMirror {
                     feed.packets = merged(feed.packets.drain(..));

@@ -92,14 +92,11 @@ impl Unwatched {
         taps
     }
 
-    /// Whether a tap's capture may have ended by `time`, and yet together with the run, at `end`.
+    /// Whether a tap's capture had ended by `time`, and yet may have done so together with the run, at `end`.
     pub fn was_cut_before(&self, tap: TapId, time: CaptureTime, end: CaptureTime) -> bool {
         let mut spans = self.spans.0.iter().flat_map(|run| &run.by_tap);
-        spans.any(|(own, span)| {
-            *own == tap
-                && (end.saturating_sub(self.tolerance)..=time.saturating_add(self.tolerance))
-                    .contains(&span.end)
-        })
+        spans
+            .any(|(own, span)| *own == tap && (end.saturating_sub(self.tolerance)..=time).contains(&span.end))
     }
 
     /// When the last capture began, if it did so too late for clocks to explain.
