@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
+use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SteadyTime};
 
 use super::{BatchId, BatchRead, DiskJob, Note, Running, Stored};
 use crate::spans::Spans;
@@ -74,7 +74,9 @@ impl TapBuffer {
             let shards = shards.filter(|&(shard, own)| !own.is_settled && is_awaited(shard));
             if !is_ours(&note) || id.to > began || last.is_some_and(|last| id.from < last.to) {
                 let shards = shards.map(|(shard, _)| shard as u16).collect();
-                self.disk.strays.push_back(Stray { id, shards, stays_until: id.to });
+                // No running agent needs a file from the future.
+                let stays_until = id.to.min(self.captured + MINUTE);
+                self.disk.strays.push_back(Stray { id, shards, stays_until });
                 continue;
             }
             let is_seam = last.replace(id).is_some_and(|last| last.feed != id.feed);
