@@ -115,10 +115,7 @@ impl Agent {
             waits: hello.live && options.outage_bytes > 0,
             keeps: options.keep.is_some(),
         });
-        if let Some(Keep { dir, .. }) = &options.keep {
-            crosstap_store::make_private_dir(&crosstap_store::folder_of(dir, name))
-                .with_context(|| format!("--keep-packets {}", dir.display()))?;
-        }
+        options.keep.iter().try_for_each(|keep| keep.prepare(name))?;
         if options.take_over.is_some() {
             ensure!(hello.live, "--take-over needs a live source; a recording resumes without it");
             buffer.hold(crosstap_host::clock::id().host);

@@ -1,8 +1,10 @@
 //! The thread that does the buffer's jobs in the tap's store, so that a disk which hangs holds up nothing else.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -17,12 +19,28 @@ use crate::shared::{SharedTap, SharedTapState};
 
 /// How often it looks for batches that have waited too long, and for files that have expired. All else wakes it.
 const ROUND: Duration = Duration::from_secs(1);
+/// How long a tap's start may wait for the disk of its kept packets.
+const PREPARE_WAIT: Duration = Duration::from_millis(250);
 
 /// Where and for how long a tap keeps all its packets.
 #[derive(Clone, Debug)]
 pub struct Keep {
     pub dir: PathBuf,
     pub retention: Retention,
+}
+
+impl Keep {
+    /// Fails if the directory is wrong. A disk that is full or hangs must not keep the tap from capturing.
+    pub(crate) fn prepare(&self, tap: &str) -> anyhow::Result<()> {
+        let (folder, (done, made)) = (crosstap_store::folder_of(&self.dir, tap), mpsc::channel());
+        std::thread::spawn(move || done.send(crosstap_store::make_private_dir(&folder)));
+        match made.recv_timeout(PREPARE_WAIT) {
+            Ok(Err(error)) if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                Err(error).with_context(|| format!("--keep-packets {}", self.dir.display()))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 pub struct Keeper<'a> {

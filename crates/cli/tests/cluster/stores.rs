@@ -56,3 +56,23 @@ fn what_a_killed_agent_has_left_in_an_outage_is_counted_once_although_no_buffer_
     drop((pipe, _second));
     assert_eq!(spooled_packets(&kept), 100);
 }
+
+#[test]
+fn a_disk_for_kept_packets_that_hangs_from_the_start_or_later_costs_no_packet() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    for (turn, hangs_at_once) in [(0, true), (1, false)] {
+        let mount = rig.dir.path().join(format!("mount{turn}"));
+        let hang = || std::fs::write(mount.join("dead"), "").unwrap();
+        std::fs::create_dir(&mount).unwrap();
+        hangs_at_once.then(hang);
+        let mut command = rig.command(&format!("{TAP} --keep-packets mount{turn}"));
+        command.env("LD_PRELOAD", rig.library("dead_mount")).env("DEAD_MOUNT", &mount);
+        let (_tap, mut pipe) = LivePipe::start(&mut command);
+        let began = capture_now();
+        rig.cluster.wait_for("commit", LIMIT, |status| status.committed > began).unwrap();
+        hang();
+        (0..100).for_each(|port| pipe.write_all(&pcap_syn(capture_now(), 100 * turn + port)).unwrap());
+        let packets = 100 * u64::from(turn + 1);
+        assert_eq!(sightings(&rig.wait_for_export(packets)), packets);
+    }
+}

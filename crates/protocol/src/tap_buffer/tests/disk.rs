@@ -2,6 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_slice::LostDirection;
+use crosstap_timing::ClockMove;
+
 use super::*;
 use crate::messages::Introduction;
 use crate::tap_buffer::{BatchId, BatchRead, BatchWrite, BootTime, DiskJob, DiskUse};
@@ -112,4 +115,30 @@ fn batches_on_a_clock_that_proves_wrong_leave_the_disk_for_the_spool() {
     dropped.sort_by_key(|&(step_start, _)| step_start);
     assert_eq!(dropped, [1, 2, 3, 4].map(|second| (at(second), AckStatus::Dropped)));
     assert_eq!((buffer.counters().dropped, buffer.counters().pending, files.len()), (4, 0, 0));
+}
+
+/// Taps have such notes on their disks when they are upgraded. If this fails, raise the version of the store's files.
+#[test]
+fn a_note_with_every_field_has_the_bytes_of_version_1() {
+    let mut buffer = agent(1, 7, BOOT);
+    buffer.is_provisional = true;
+    buffer.declare_clock_move(&ClockMove::disorder(at(1)..at(2)));
+    let batch = Batch {
+        to: at(2),
+        lossy: true,
+        earlier_gap: Some(at(0)..at(1)),
+        tunnels: Vec::from_iter(Some(at(1)..at(2))),
+        lost_directions: vec![LostDirection { span: at(1)..at(2), both_ways_percent: Some(90) }],
+        slices: vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }],
+        ..Batch::default()
+    };
+    buffer.push(batch, SteadyTime::ZERO);
+    let mut files = Files::new();
+    serve(&mut buffer, &mut files);
+    let bytes = crate::messages::encode(files.values().next().unwrap().note.as_ref().unwrap());
+    assert_eq!(
+        String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))),
+        "0107010180c2d72f01640101000001c0843d80897a0100c0843d01c0843d80897a01c0843d80897a015a01c0843dc0843d80897a\
+         ffffffffffffffffff01"
+    );
 }
