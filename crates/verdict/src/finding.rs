@@ -119,7 +119,7 @@ impl Finding {
                         format!(" Only large segments are lost ({bytes} bytes), as in an MTU black hole.")
                     }
                     Size::NoLargeOneArrived { bytes } => {
-                        format!(" No segment of {bytes} bytes ever arrived, so check the MTU.")
+                        format!(" No segment of {bytes} bytes was ever acknowledged, so check the MTU.")
                     }
                 };
                 let (when, sender, place) = (stalled(since, lasted), end(is_from_client), at(place));

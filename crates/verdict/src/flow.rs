@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Marks, TapId};
+use crosstap_timing::{CaptureTime, SECOND};
 
 use crate::finding::Place;
 use crate::ladder::{Ladder, Rung};
@@ -20,6 +21,8 @@ pub(crate) struct Flow<'a> {
     pub has_sacks: bool,
     /// The sender's first reset.
     pub reset: Option<&'a Rung>,
+    /// When the receiver's first reset was first seen.
+    answering_reset: Option<CaptureTime>,
     /// Whether the receiver spoke before its SYN, as it does to a SYN on ports that are still in use.
     pub met_old_connection: bool,
     /// By column: the one that nearly all packets pass next, if they go on.
@@ -89,10 +92,9 @@ impl<'a> Flow<'a> {
         }
         let pieces =
             pieces.into_iter().map(|((start, end), tries)| Piece { span: start..end, tries }).collect();
-        let reset = ladder
-            .rungs
-            .iter()
-            .find(|rung| rung.is_from_client == is_from_client && rung.segment.flags.any(Flags::RST));
+        let [reset, answering_reset] = [is_from_client, !is_from_client].map(|end| {
+            ladder.rungs.iter().find(|rung| rung.is_from_client == end && rung.segment.flags.any(Flags::RST))
+        });
         Flow {
             is_from_client,
             taps: &ladder.taps,
@@ -102,6 +104,7 @@ impl<'a> Flow<'a> {
             pieces,
             answers,
             reset,
+            answering_reset: answering_reset.map(|rung| rung.first().time),
             met_old_connection,
         }
     }
@@ -113,6 +116,13 @@ impl<'a> Flow<'a> {
     /// Whether its way leads on to another tap.
     pub fn fell_short(&self, rung: &Rung) -> bool {
         self.next.contains_key(&rung.last().column)
+    }
+
+    /// Whether it passed all taps, and the receiver's reset may be the answer to it. A closed socket answers so.
+    pub fn may_have_drawn_reset(&self, rung: &Rung) -> bool {
+        let passed = rung.last().time;
+        !self.fell_short(rung)
+            && self.answering_reset.is_some_and(|reset| (passed..passed + SECOND).contains(&reset))
     }
 
     /// The stretch of the way that follows a rung's last pass.

@@ -79,7 +79,10 @@ fn lost_tries<'a>(
     else {
         // In a stall nothing more arrives. Otherwise the last try may be on its way.
         let judged = &piece.tries[..piece.tries.len() - usize::from(!is_stuck)];
-        let is_lost = |sent: &&Sent| flow.fell_short(sent.rung) || stalls::is_stalled(flow, piece);
+        let is_lost = |sent: &&Sent| {
+            flow.fell_short(sent.rung)
+                || stalls::is_stalled(flow, piece) && !flow.may_have_drawn_reset(sent.rung)
+        };
         return judged.iter().filter(is_lost).copied().collect();
     };
     // The answer echoes the stamp of the try that caused it, or an earlier one's.

@@ -1,5 +1,6 @@
 //! A sender that repeats one segment, and gets no further.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use crosstap_packet::Flags;
@@ -22,7 +23,7 @@ pub(crate) struct Stall {
 
 /// Whether it was the next thing that the receiver needed and had room for, and was repeated in vain.
 pub(crate) fn is_stalled(flow: &Flow, piece: &Piece) -> bool {
-    let tries = unanswered(flow, piece);
+    let tries = in_vain(flow, piece);
     let [first, .., last] = tries else { return false };
     let latest = flow.answers[..flow.answers.partition_point(|answer| answer.index < last.index)].last();
     first.rung.segment.len > 0
@@ -36,6 +37,18 @@ pub(crate) fn is_stalled(flow: &Flow, piece: &Piece) -> bool {
 fn unanswered<'a>(flow: &Flow, piece: &'a Piece) -> &'a [Sent<'a>] {
     let answer = flow.answer_to(piece.span.end);
     &piece.tries[..piece.tries.partition_point(|sent| answer.is_none_or(|answer| sent.index < answer.index))]
+}
+
+/// The same, less a last one that may have been answered by a reset.
+fn in_vain<'a>(flow: &Flow, piece: &'a Piece) -> &'a [Sent<'a>] {
+    match unanswered(flow, piece) {
+        [earlier @ .., last]
+            if flow.answer_to(piece.span.end).is_none() && flow.may_have_drawn_reset(last.rung) =>
+        {
+            earlier
+        }
+        tries => tries,
+    }
 }
 
 fn duration(first: &Sent, last: &Sent) -> Micros {
@@ -56,9 +69,12 @@ pub(crate) fn longest(flow: &Flow) -> Option<Stall> {
 }
 
 fn of_data(flow: &Flow, piece: &Piece) -> Stall {
-    let (tries, has_ended) = (unanswered(flow, piece), flow.answer_to(piece.span.end).is_some());
+    let (tries, has_ended) = (in_vain(flow, piece), flow.answer_to(piece.span.end).is_some());
     let (first, last) = (&tries[0], &tries[tries.len() - 1]);
-    let last_lost = &tries[tries.len() - 1 - usize::from(has_ended)];
+    // Where most were lost. The very last may have got through, with its answer still to come.
+    let (lost, mut counts) = (&tries[..tries.len() - usize::from(has_ended)], BTreeMap::<_, usize>::new());
+    lost.iter().for_each(|sent| *counts.entry(sent.rung.last().column).or_default() += 1);
+    let last_lost = lost.iter().max_by_key(|sent| counts[&sent.rung.last().column]).expect("it has stalled");
     let finding = Finding::Stalled {
         is_from_client: flow.is_from_client,
         since: since_start(flow, first),
@@ -116,10 +132,14 @@ fn size(flow: &Flow, first: &Sent, last: &Sent) -> Size {
     let is_large = |sent: &Sent| sent.rung.frame_len >= bytes;
     let has_arrived = |piece: &&Piece| flow.answer_to(piece.span.end).is_some();
     let got_past = |sent: &&Sent| sent.rung.time_at(after).is_some() && sent.rung.last().column != after;
-    let passed = Vec::from_iter(flow.sent.iter().filter(|sent| sent.index > first.index).filter(got_past));
-    if bytes <= SMALL_BYTES || passed.iter().any(|sent| is_large(sent)) {
+    let mut passed =
+        Vec::from_iter(flow.sent.iter().filter(|sent| sent.index > first.index).filter(got_past));
+    // Once a large one has passed, the fault may be over, and later small ones prove nothing.
+    let mended_by = passed.iter().find(|sent| is_large(sent)).map(|sent| sent.index);
+    if bytes <= SMALL_BYTES || mended_by.is_some_and(|index| index < last.index) {
         return Size::Unknown;
     }
+    passed.retain(|sent| mended_by.is_none() || sent.index < last.index);
     // Past the last tap, a SACK shows what arrived.
     let blocks = flow
         .answers
@@ -135,6 +155,8 @@ fn size(flow: &Flow, first: &Sent, last: &Sent) -> Size {
         Size::Unknown
     } else if small_one_passed {
         Size::OnlyLargeAreLost { bytes }
+    } else if mended_by.is_some() {
+        Size::Unknown
     } else {
         Size::NoLargeOneArrived { bytes }
     }

@@ -280,11 +280,24 @@ fn a_stall_says_since_when_and_behind_which_tap() {
 }
 
 #[test]
+fn a_late_try_that_draws_a_reset_has_arrived_and_does_not_move_the_stall() {
+    let mut wire = Wire::open(true);
+    wire.tries(0, 1).send(SERVER, 1 + MSS..1 + MSS, 101, 3, |_| {}).wait(1000).data(0, 1).wait(9000);
+    assert!(wire.data(0, 3).verdict().contains("lost between peer and core"), "its answer may be on its way");
+    wire.wait(22).send(CLIENT, 101..101, 0, 3, |reset| reset.flags = Flags::RST);
+    let said = "5 times, and it was lost between peer and core. Only large segments are lost (1400 bytes)";
+    assert!(wire.verdict().contains(said) && wire.lost() == 5, "{}: {}", wire.lost(), wire.verdict());
+}
+
+#[test]
 fn size_is_the_cause_only_if_a_small_packet_passed_and_no_large_one_did() {
     let kinds = |wire: &Wire| Vec::from_iter(wire.ladder().findings().iter().map(Finding::kind));
     let (mut between, mut beyond, mut dead) = (Wire::open(true), Wire::open(true), Wire::open(true));
     assert!(
-        between.tries(0, 1).verdict().ends_with("No segment of 1400 bytes ever arrived, so check the MTU.")
+        between
+            .tries(0, 1)
+            .verdict()
+            .ends_with("No segment of 1400 bytes was ever acknowledged, so check the MTU.")
     );
     between.send(SERVER, 1 + MSS..1 + MSS, 101, 3, |_| {});
     beyond
