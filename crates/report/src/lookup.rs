@@ -84,6 +84,9 @@ pub struct RecordFilter {
     /// Unless it is empty, the client's ISN is one of these, which are in ascending order.
     #[arg(skip)]
     pub client_isns: Vec<u32>,
+    /// Only the pieces of connections that began before then.
+    #[arg(skip)]
+    pub began_before: Option<CaptureTime>,
     /// Only records that are a leg of a NAT.
     #[arg(skip)]
     pub only_legs: bool,
@@ -154,6 +157,9 @@ impl RecordFilter {
         let lost_on_link = |direction| self.lost_on_link(direction, labels);
         self.passes_endpoints([record.client, record.server])
             && self.passes_isn(record)
+            && self.began_before.is_none_or(|end| {
+                record.first_seen < end || record.resumed_from.is_some_and(|began| began < end)
+            })
             && (!self.only_legs || record.nat.is_some())
             && (saw(&self.tap, &record.c2s.taps) || saw(&self.tap, &record.s2c.taps))
             && saw(&self.c2s_tap, &record.c2s.taps)
@@ -237,6 +243,9 @@ impl RecordFilter {
         if let Some(to) = self.time.to {
             let column = if self.active { "first_seen" } else { "last_seen" };
             require(&[column], CellTest::Between(0..=signed(to)));
+        }
+        if let Some(end) = self.began_before {
+            require(&["first_seen", "resumed_from"], CellTest::Between(0..=signed(end)));
         }
         if !self.client_isns.is_empty() {
             require(&["client_isn"], CellTest::OneOf(isns.clone()));

@@ -249,6 +249,7 @@ fn other_conditions(filter: &RecordFilter, late: &LateGaps) -> Vec<String> {
         partial,
         partial_scope,
         client_isns,
+        began_before,
         only_legs,
     } = filter;
     let either =
@@ -286,6 +287,7 @@ fn other_conditions(filter: &RecordFilter, late: &LateGaps) -> Vec<String> {
             format!("NOT (handshake = 'midstream' AND {has_only_retries})")
         }),
         (!client_isns.is_empty()).then(|| format!("client_isn IN {client_isns:?}")),
+        began_before.map(|end| format!("(first_seen < {0} OR resumed_from < {0})", time(end))),
         only_legs.then(|| "leg IS NOT NULL".into()),
         path.map(|path| format!("path = '{}'", path.as_str())),
         link.as_ref().map(|link| either(&|side| lost_on(side, link))),

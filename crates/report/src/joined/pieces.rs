@@ -145,10 +145,17 @@ enum Step<'a> {
 
 impl<'a> PieceSearch<'a> {
     pub fn new(filter: &RecordFilter, reading: &Reading) -> PieceSearch<'a> {
-        let RecordFilter { addresses, endpoints, port, client_isns, .. } = filter.clone();
+        let RecordFilter { addresses, endpoints, port, client_isns, began_before, .. } = filter.clone();
         let time = filter.last_seen(reading.margin);
-        let filter =
-            RecordFilter { addresses, endpoints, port, client_isns, time, ..RecordFilter::default() };
+        let filter = RecordFilter {
+            addresses,
+            endpoints,
+            port,
+            client_isns,
+            began_before,
+            time,
+            ..RecordFilter::default()
+        };
         PieceSearch { filter, step: Step::Gather(Some(0)) }
     }
 
@@ -201,7 +208,9 @@ async fn gather(
     // The earliest beginning of any connection. No ending rules a later piece out: a FIN that only its ACK proved may
     // come again.
     let (mut open, mut reach) = (CaptureTime::MAX, LookBack(CaptureTime::MAX));
-    let kept = scan(filter, filter.time, reading, held, MOST_KEPT, |piece, _| {
+    // Legs that are sought by their ISNs stay in memory anyway.
+    let most_kept = MOST_KEPT + 3 * filter.client_isns.len();
+    let kept = scan(filter, filter.time, reading, held, most_kept, |piece, _| {
         // A piece of late packets can begin before the first.
         open = open.min(piece.began.unwrap_or(CaptureTime::ZERO)).min(piece.record.first_seen);
         reach.extend_for(piece);

@@ -262,6 +262,14 @@ async fn pieces_are_folded_first_and_a_rival_counts_even_before_the_range() {
 }
 
 #[tokio::test]
+async fn a_rival_counts_even_after_the_leg_that_was_found_has_ended() {
+    let ([inside, mut outside], [rival, _]) = (legs(1, [1, 7], START), legs(2, [1, 7], START + MINUTE));
+    outside.last_seen += MINUTE;
+    let fixture = sink_of(vec![inside, outside, rival]).await;
+    assert_eq!(cells(&fixture, "--address 100.64.0.1", "unpaired").await, json!([["rivals"]]));
+}
+
+#[tokio::test]
 async fn an_open_leg_is_joined_with_one_that_is_open_or_exported() {
     let ([inside, outside], retried, labels) = (legs(1, [1, 7], START), retried_legs(2), labels());
     let fixture = sink_of(vec![inside.clone(), outside.clone(), retried[0].clone()]).await;

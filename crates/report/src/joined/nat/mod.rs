@@ -91,9 +91,9 @@ impl LegQueue {
         let families = HashSet::<_>::from_iter(waiting().filter_map(family));
         let numbered = || waiting().filter(|leg| leg.client_isn.is_some());
         let mut from = numbered().map(began).min().map(|time| time.saturating_sub(SLACK.times(2)));
-        let to = numbered().map(|leg| leg.last_seen.saturating_add(SLACK.times(2))).max();
+        let mut to = numbered().map(|leg| leg.last_seen.saturating_add(SLACK.times(2))).max();
         loop {
-            (filter.time, filter.active) = (TimeRange { from, to }, true);
+            (filter.time, filter.active, filter.began_before) = (TimeRange { from, to }, true, to);
             let (mut search, mut legs) = (PieceSearch::new(&filter, reading), Vec::new());
             while let Some(found) = search.next(reading).await? {
                 for pieces in &found.pieces {
@@ -106,12 +106,14 @@ impl LegQueue {
                 }
             }
             let kin = Kin::new(legs);
-            // A leg that began much sooner than its partner may have rivals that had ended by then.
-            let needed = waiting().map(|leg| kin.rests_on(leg)).min();
-            if needed >= from {
+            // A leg that began sooner or went on for longer than its partner may have rivals outside this time.
+            let needed = || waiting().filter_map(|leg| kin.rests_on(leg));
+            let (start, end) =
+                (needed().map(|[start, _]| start).chain(from).min(), needed().map(|[_, end]| end).max());
+            if start == from && (end < to || to == Some(CaptureTime::MAX)) {
                 return Ok(kin);
             }
-            from = needed;
+            (from, to) = (start, to.max(end.map(|end| end.saturating_add(SLACK))));
         }
     }
 

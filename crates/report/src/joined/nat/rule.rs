@@ -94,8 +94,8 @@ pub struct Kin {
     legs: Vec<Folded>,
     /// For each leg, its partner.
     partners: Vec<Result<usize, Unpaired>>,
-    /// For each leg, the time from which any other leg that bears on its partner was last seen.
-    rests_on: Vec<CaptureTime>,
+    /// For each leg, the time that any other leg overlaps if it bears on its partner.
+    rests_on: Vec<Option<[CaptureTime; 2]>>,
     /// The legs in the order of [`identity`].
     by_identity: Vec<usize>,
 }
@@ -111,7 +111,7 @@ impl Kin {
         });
         let record = |index: usize| &legs[index].record;
         let mut partners = vec![Err(Unpaired::NoHandshake); legs.len()];
-        let mut rests_on = vec![CaptureTime::MAX; legs.len()];
+        let mut rests_on = vec![None; legs.len()];
         let numbers = |index| (family(record(index)), server_isn(record(index)));
         let mut answered =
             Vec::from_iter((0..legs.len()).filter(|&index| server_isn(record(index)).is_some()));
@@ -132,8 +132,10 @@ impl Kin {
                     [_] | [_, _] => Err(Unpaired::NoOtherLeg),
                     _ => Err(Unpaired::Rivals),
                 };
-                if run.len() <= 2 {
-                    rests_on[index] = record(run[0]).first_seen.saturating_sub(SLACK);
+                if let [first, last] | [first @ last] = *run {
+                    let end = record(first).last_seen.max(record(last).last_seen);
+                    rests_on[index] =
+                        Some([record(first).first_seen.saturating_sub(SLACK), end.saturating_add(SLACK)]);
                 }
             }
         }
@@ -151,8 +153,8 @@ impl Kin {
         (identity(whole).0 == identity(part).0 && part.first_seen <= whole.last_seen).then_some(index)
     }
 
-    pub fn rests_on(&self, part: &Record) -> CaptureTime {
-        self.find(part).map_or(CaptureTime::MAX, |index| self.rests_on[index])
+    pub fn rests_on(&self, part: &Record) -> Option<[CaptureTime; 2]> {
+        self.rests_on[self.find(part)?]
     }
 
     pub fn pair<'a>(&'a self, part: &'a Folded) -> Pairing<'a> {
