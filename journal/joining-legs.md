@@ -41,6 +41,26 @@ leg's turn, if it passes the filter") would lose a row whose legs' files appear 
 
 Folding used to read the range twice. It now keeps up to 20,000 records from the first pass, so a joined look-up through a NAT reads it twice, not four times.
 
+## Measured
+
+`four_million_connections_to_one_server_make_no_wrong_row` has 100,000 connections a second. One client in 100 has 1,000 ISNs, and for half of those the
+server's is as weak. One connection in 100 bypasses the NAT, one lacks its inside leg, and one has its number rewritten. Of the other 3,880,000, all but 63 were
+joined, and none wrongly. On the lab's capture all 26 established pairs were right, and the NAT's 6 losses went to the right subscriber.
+
+Look-ups in those 7.9 M records, on two shared cores of a busy machine. They are medians of nine alternating runs of a release build:
+
+| Filter | Rows | `records` | `--joined` | Ratio |
+|---|--:|--:|--:|--:|
+| A subscriber at the sink's start, middle and end | 1 | 21, 19, 24 ms | 30, 27, 26 ms | 1.4, 1.4, 1.1 |
+| A public address and port | 1 | 17 ms | 26 ms | 1.5 |
+| A /26 | 63 | 435 ms | 449 ms | 1.0 |
+| A public address alone | 59,400 | 94 ms | 2,830 ms | **30** |
+
+The last misses the aim of twice the time. Its rows lie side by side, so the plain look-up decodes few pages. But they include hundreds of weak ISNs, whose
+possible rivals lie in every page. The second search has since been limited to connections that began by the time of those found. In a development build the ratio is then 13.
+
+On 61,000 connections without a NAT, a count over the view `connections` took 3.3 CPU-seconds in ClickHouse for 1.8 before, since it now has two branches.
+
 ## Pseudonyms
 
 `--subscribers` rarely has the pool, whose address and port name a subscriber in the NAT's log. Refusing to ship would stop a running shipper on the day that
