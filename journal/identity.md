@@ -123,7 +123,7 @@ The gate's other cells:
 | `reordered`, sprayed, 36 → 63 | A held segment that followed on from its tap's last passed for the old tap of a move | Null if that tap has skipped, and has kept pace within 1 ms: 38. Without the second condition it was 15, but 2% of the directions became null |
 | `reordered`, late copies, 29 → 41 | The round trip was taken from the SYN's copy | From the SYN |
 | Two `unwatched` records with seed 90210 | The gate's late copies outlasted a file's originals, which no capture does. So bytes seemed to be missing before its end | The gate cuts those copies off. Forgiving any gap near a file's end hid a true one |
-| 53 false retransmissions with seed 31337 | A bare retransmission ended the wait for a late mirror's first copies | Not while the receiver asks for one |
+| 53 false retransmissions with seed 31337 | A bare retransmission ended the wait for a late mirror's first copies | Not if the receiver waits for it |
 
 ## What is left
 

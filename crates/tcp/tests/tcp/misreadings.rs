@@ -354,3 +354,14 @@ fn a_short_segment_that_is_resent_after_a_full_one_is_no_smaller_cut() {
     let c2s = record(&Vec::from_iter(opening.chain(first).chain(behind).chain(acks))).c2s;
     assert_eq!((c2s.retransmissions, c2s.lost_between_taps), (Some(2), Some(2)));
 }
+
+/// The SYN's copy shows the mirror when 20 segments have passed. One of the next is resent before their copies are over.
+#[test]
+fn a_quick_bare_retransmission_does_not_end_the_wait_for_a_late_mirrors_first_copies() {
+    let opening = [handshake()[0], handshake()[1].later(-8.0), handshake()[2].later(-36.0)];
+    let segments = (0..30).map(|index| data(20.0 + f64::from(index), index));
+    let repair = [ack(43.0, 21), ack(44.5, 21), ack(45.5, 21), data(49.5, 21), ack(51.0, 30)];
+    let sent = opening.into_iter().chain(segments).chain(repair);
+    let c2s = record(&Vec::from_iter(sent.flat_map(|own| [own, own.later(39.9)]))).c2s;
+    assert_eq!((c2s.packets, c2s.retransmissions), (33, Some(1)));
+}
