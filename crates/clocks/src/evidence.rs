@@ -2,10 +2,11 @@
 //!
 //! Only packets count that no proxy, retransmission or change of route can put in the wrong order.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 use crosstap_timing::{CaptureTime, SignedMicros};
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::matching::{Groups, Located, TapSample};

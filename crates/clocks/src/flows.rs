@@ -174,6 +174,10 @@ impl Flows {
         self.directions.values().filter(|own| !own.stalls.is_empty()).map(|own| (own.name, &own.stalls[..]))
     }
 
+    pub fn names(&self) -> impl Iterator<Item = FlowName> {
+        self.directions.values().map(|own| own.name)
+    }
+
     /// Some directions may have been left out.
     #[inline(always)]
     pub fn is_full(&self) -> bool {

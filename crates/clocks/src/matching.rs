@@ -1,9 +1,8 @@
 //! Finds the packets that taps' samples share.
 
-use std::collections::{HashMap, HashSet};
-
 use crosstap_packet::Parsed;
 use crosstap_timing::CaptureTime;
+use foldhash::{HashMap, HashSet};
 
 use crate::flows::{FlowName, Flows, Known};
 use crate::sieve::{HashRole, HashSighting, Sieve, Sighted, series};
@@ -116,7 +115,7 @@ fn taps_in_series<'a>(
     groups: impl Iterator<Item = impl Iterator<Item = Located<'a>> + Clone>,
 ) -> HashSet<(usize, usize)> {
     let is_question = |sighting: &HashSighting| sighting.role == HashRole::Question && !sighting.is_distinct;
-    let mut shared = HashMap::<_, usize>::new();
+    let mut shared = HashMap::<_, usize>::default();
     for alike in groups {
         let taps = alike.filter(|(_, own)| is_question(own)).map(|(tap, _)| tap);
         for tap in taps.clone() {

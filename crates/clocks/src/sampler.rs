@@ -1,8 +1,6 @@
 //! Takes evidence from a few of the keys that one shard analyses.
 
-use std::collections::BTreeMap;
-
-use crosstap_packet::{FlowKey, Packet, Segment, TapId};
+use crosstap_packet::{FlowKey, Packet, Parsed, Segment, Side, TapId};
 
 use crate::evidence::Evidence;
 use crate::matching::TapSample;
@@ -50,17 +48,22 @@ impl KeySampler {
         if self.keys > 4 * self.wanted_keys {
             return;
         }
-        let (mut taps, mut packets) = (BTreeMap::new(), Vec::from_iter(packets));
-        packets.sort_by_key(|&(tap, segment)| (tap, segment.time));
-        for (tap, segment) in packets {
-            let (sample, sieve) =
-                taps.entry(tap).or_insert_with(|| (TapSample::default(), Sieve::new(SIGHTINGS, 0)));
-            sample.add(&(&Packet { key: *key, segment }).into(), segment.time, Some(sieve));
-        }
-        let finish = |(tap, (sample, mut sieve)): (_, (_, Sieve))| {
-            (tap, TapSample { sightings: sieve.finish(), ..sample })
+        let packets = Vec::from_iter(packets);
+        let mut in_order = Vec::from_iter(&packets);
+        in_order.sort_by_key(|(tap, segment)| (*tap, segment.time));
+        let of_sender =
+            |sender| Parsed::from(&Packet { key: *key, segment: Segment { sender, ..Segment::default() } });
+        let directions = [Side::Low, Side::High].map(of_sender);
+        let sample_of = |at_tap: &[&(TapId, Segment)]| {
+            let (mut sample, mut sieve) = (TapSample::default(), Sieve::new(SIGHTINGS, 0));
+            for (_, segment) in at_tap {
+                let mut packet = directions[segment.sender as usize];
+                packet.set_segment(segment);
+                sample.add(&packet, segment.time, Some(&mut sieve));
+            }
+            (at_tap[0].0, TapSample { sightings: sieve.finish(), ..sample })
         };
-        self.evidence.add(taps.into_iter().map(finish).collect());
+        self.evidence.add(in_order.chunk_by(|a, b| a.0 == b.0).map(sample_of).collect());
     }
 
     pub fn take_evidence(&mut self) -> Evidence {

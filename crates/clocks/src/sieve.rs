@@ -1,10 +1,10 @@
 //! Thins a tap's sightings to a bounded number. It chooses by hash, so that every tap keeps the same packets.
 
-use std::collections::HashSet;
 use std::hash::BuildHasher;
 
 use crosstap_packet::{Flags, Marks, SegmentIdentity};
 use crosstap_timing::{CaptureTime, Micros};
+use foldhash::HashSet;
 use foldhash::fast::RandomState;
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
@@ -89,6 +89,9 @@ impl Sieve {
     /// No predictor can guess which packets have a number that is kept, so this has no branch on that.
     #[inline(always)]
     pub fn add(&mut self, packet: Sighted) {
+        if self.opposite_of.as_ref().is_some_and(|all| !has_any_series(packet.name, all)) {
+            return;
+        }
         self.chosen[self.chosen_len % CHOSEN_PACKETS] = packet;
         let lowest = u64::from(MatchNumbers::of(&packet.segment).lowest_rank(packet.name)) << 32;
         self.chosen_len += usize::from(lowest <= self.highest_hash);
@@ -119,6 +122,7 @@ impl Sieve {
         Sighted { ref segment, time, name, is_known, is_stale, is_original }: Sighted,
     ) {
         let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, MatchNumbers::of(segment));
+        let keeps_itself = u64::from(rank(name, numbers.itself)) << 32 <= self.highest_hash;
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
         let is_distinct = segment.ip_id() != 0 || has_timestamps;
         // The kind tells numbers apart that are equal by chance.
@@ -147,7 +151,7 @@ impl Sieve {
         };
         // Without an IP ID or a timestamp, a direction's first packet may be the exact image of one that was
         // sent before the sample, as a retried SYN or a keep-alive is.
-        if is_known || is_distinct {
+        if keeps_itself && (is_known || is_distinct) {
             let fields =
                 (own, segment.seq(), segment.ack, segment.end, flags.0, segment.ip_id(), segment.ts_val);
             note(
@@ -247,4 +251,10 @@ fn rank(name: FlowName, number: u32) -> u32 {
 #[inline(always)]
 pub fn series(name: FlowName, kind: u64) -> u32 {
     (FixedState::default().hash_one((name.key_hash, kind)) >> 32) as u32
+}
+
+/// Whether a direction's connection has one of these series of sequence numbers or timestamps.
+#[inline(never)]
+pub fn has_any_series(name: FlowName, all: &HashSet<u32>) -> bool {
+    [0, 1, !0, !1].into_iter().any(|kind: u8| all.contains(&series(name, kind.into())))
 }

@@ -1,9 +1,10 @@
 //! Follows running clocks by the latest evidence.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_packet::TapId;
 use crosstap_timing::{CaptureTime, ClockMove, MINUTE, Micros, SECOND, SignedMicros};
+use foldhash::HashMap;
 
 use crate::bounds::{Bounds, bound_of};
 use crate::correction::{Correction, Finding};
@@ -138,9 +139,9 @@ impl Steering {
         if all.len() >= MOST_SERIES && series != COPIES && !all.contains_key(&series) {
             // The one that has been silent for longest makes room, unless it may yet go on.
             let last_seen = |series: &u32| self.last_seen.get(self.connections.get(series)?).copied();
-            let oldest = all.keys().copied().filter(|&own| own != COPIES).min_by_key(last_seen);
-            let Some(oldest) =
-                oldest.filter(|own| last_seen(own) < Some(delay.time.saturating_sub(2 * LEVEL)))
+            let oldest = all.keys().filter(|&&own| own != COPIES).map(|own| (last_seen(own), *own)).min();
+            let Some((_, oldest)) =
+                oldest.filter(|&(seen, _)| seen < Some(delay.time.saturating_sub(2 * LEVEL)))
             else {
                 return;
             };

@@ -1,6 +1,5 @@
 //! A bounded sample of the start of a tap's traffic, which other taps' samples can be matched with.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
@@ -9,6 +8,7 @@ use crosstap_clocks::sieve::Sieve;
 use crosstap_packet::Frame;
 use crosstap_slice::Cutter;
 use crosstap_timing::{CaptureTime, Micros};
+use foldhash::HashSet;
 
 use crate::input::InputFile;
 use crate::prescan::Prescan;

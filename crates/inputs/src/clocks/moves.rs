@@ -1,10 +1,10 @@
 //! Follows the delays between the taps to the captures' ends, and notes when their clocks moved.
 
-use std::collections::HashSet;
-
 use crosstap_clocks::Precedence;
 use crosstap_clocks::moves::{Delay, Delays, moves};
+use crosstap_clocks::sieve::has_any_series;
 use crosstap_timing::CaptureTime;
+use foldhash::HashSet;
 use rayon::prelude::*;
 
 use super::limits::{MIN_SIGHTINGS, SIGHTINGS};
@@ -19,8 +19,17 @@ pub fn follow(taps: &[CapturedTap], wholes: &[Sample], precedences: &[Precedence
     let moving = delays.0.values().flatten().filter(|(_, all)| moves(all)).map(|(&name, _)| name);
     let (moving, max_sightings) = (HashSet::from_iter(moving), (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS));
     if !moving.is_empty() {
-        let samples: Vec<_> =
-            taps.par_iter().map(|tap| Sample::opposite_of(&moving, tap, max_sightings)).collect();
+        let sample = |(tap, whole): (_, &Sample)| {
+            let flows = &whole.traffic.flows;
+            match !whole.is_whole
+                || flows.is_full()
+                || flows.names().any(|name| has_any_series(name, &moving))
+            {
+                true => Sample::opposite_of(&moving, tap, max_sightings),
+                false => Sample::default(),
+            }
+        };
+        let samples: Vec<_> = taps.par_iter().zip(wholes).map(sample).collect();
         for (way, series) in Delays::of(&samples, &[]).0 {
             delays.0.entry(way).or_default().extend(series);
         }
