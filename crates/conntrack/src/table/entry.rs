@@ -136,6 +136,8 @@ pub(crate) trait Tracked: Sized {
     fn rank(&self) -> EvictionRank;
     fn heap_bytes(&self) -> usize;
     fn prefetch_heap(&self) {}
+    /// Call it some time after `prefetch_heap`.
+    fn prefetch_further_heap(&self) {}
     fn record(&self, key: &FlowKey, rules: &Rules) -> Record;
     fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Connection) -> T) -> T;
 
@@ -278,6 +280,11 @@ impl Tracked for Full {
     #[inline]
     fn prefetch_heap(&self) {
         self.connection.heap_blocks(prefetch_bytes);
+    }
+
+    #[inline]
+    fn prefetch_further_heap(&self) {
+        self.connection.further_heap_blocks(prefetch_bytes);
     }
 
     #[inline]

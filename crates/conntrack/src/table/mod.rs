@@ -147,14 +147,11 @@ impl<const N: usize> ConnectionStore<N> {
         }
     }
 
+    /// The full connection that a key most likely has.
     #[inline]
-    pub fn prefetch_heap(&self, hint: SlotHint) {
-        if let SlotHint::Only(slot) = hint
-            && !is_compact(slot)
-            && let Some(entry) = self.tables.full.try_get(slot)
-        {
-            entry.conn.prefetch_heap();
-        }
+    pub fn likely_full(&self, hint: SlotHint) -> Option<&Full> {
+        let SlotHint::Only(slot) = hint else { return None };
+        (!is_compact(slot)).then(|| self.tables.full.try_get(slot)).flatten().map(|entry| &entry.conn)
     }
 
     /// As [`find`](Self::find), for a key that has gained no connection since the `hint`.

@@ -6,12 +6,13 @@ use crosstap_packet::{Flags, FlowKey};
 use crosstap_slice::{PlainRun, RunReader, StepReader};
 
 use crate::table::LookUp;
+use crate::table::entry::{Full, Tracked};
 use crate::track::outlet::Emit;
 use crate::track::siblings::SiblingSet;
 use crate::track::tracker::Tracker;
 
-/// Keys between two stages of a look-up: page header, entry, the entry's heap blocks, and use.
-const STAGE: usize = 6;
+/// Keys between two stages of a look-up: page header, entry, the entry's heap blocks, theirs, and use.
+const STAGE: usize = 4;
 /// How many keys ahead index buckets are fetched. Half way, they are read.
 const BUCKETS_AHEAD: usize = 16;
 /// Keys between two checks of the budget.
@@ -74,7 +75,7 @@ impl Tracker {
     pub(crate) fn absorb_batch(&mut self, batch: &mut SegmentBatch, queue: &mut KeyQueue, out: Emit) {
         let KeyQueue { keys, slots } = queue;
         self.queue_keys(batch, keys, out);
-        for turn in 0..keys.len() + 3 * STAGE {
+        for turn in 0..keys.len() + 4 * STAGE {
             let at_stage = |stage: usize| keys.get(turn.wrapping_sub(stage * STAGE)).copied();
             if let Some(Queued { look_up: LookUp { hash, hint }, is_v6, .. }) = at_stage(0) {
                 in_store!(self, is_v6, |store| store.prefetch_place(hash, hint));
@@ -83,9 +84,16 @@ impl Tracker {
                 in_store!(self, is_v6, |store| store.prefetch_entries(hash, hint));
             }
             if let Some(Queued { look_up, is_v6, .. }) = at_stage(2) {
-                in_store!(self, is_v6, |store| store.prefetch_heap(look_up.hint));
+                in_store!(self, is_v6, |store| store.likely_full(look_up.hint))
+                    .into_iter()
+                    .for_each(Full::prefetch_heap);
             }
-            let Some(Queued { look_up, at, .. }) = at_stage(3) else { continue };
+            if let Some(Queued { look_up, is_v6, .. }) = at_stage(3) {
+                in_store!(self, is_v6, |store| store.likely_full(look_up.hint))
+                    .into_iter()
+                    .for_each(Full::prefetch_further_heap);
+            }
+            let Some(Queued { look_up, at, .. }) = at_stage(4) else { continue };
             if self.clock_sampler.wants(look_up.hash) {
                 self.sample_key(batch, at as usize);
             }

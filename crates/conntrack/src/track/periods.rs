@@ -48,6 +48,7 @@ impl<const N: usize> ConnectionStore<N> {
                 }
             }
             let Some(slot) = due.pop_front() else { return };
+            due.get(1).into_iter().for_each(|&next| table.get(next).conn.prefetch_further_heap());
             self.with_patch_of(Some(slot), state, |store, state| {
                 S::table(&mut store.tables)
                     .update(slot, |entry| state.bookkeeper(out).book_lines(entry, horizon));

@@ -6,6 +6,7 @@ use crosstap_timing::SignedMicros;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::append::{append, at_once, each_at_once};
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
@@ -26,13 +27,16 @@ struct FileBody<'a> {
     covers: Vec<&'a str>,
     names: Vec<&'a str>,
     sites: Vec<RowKey>,
+    #[serde(serialize_with = "each_at_once")]
     aggregates: [&'a [u8]; SCOPES],
+    #[serde(serialize_with = "at_once")]
     links: &'a [u8],
     health: &'a [u8],
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
     clock_corrections: Vec<(NameId, SignedMicros)>,
     absences: &'a [u8],
     /// Version 2 has one more table after it, which is not read.
+    #[serde(serialize_with = "at_once")]
     servers: &'a [u8],
     #[serde(skip)]
     later: LaterTables<'a>,
@@ -47,6 +51,7 @@ struct FileBody<'a> {
 #[derive(Default, Serialize, Deserialize)]
 struct LaterTables<'a> {
     drops: &'a [u8],
+    #[serde(serialize_with = "each_at_once")]
     round_trips: [&'a [u8]; SCOPES],
     victims: &'a [u8],
     missed_bytes: &'a [u8],
@@ -332,7 +337,7 @@ impl FileBody<'_> {
 
 /// Puts `contents` between a magic word with the version, and a checksum.
 pub(super) fn frame<T: Serialize>(magic: &[u8], contents: &T) -> Vec<u8> {
-    let mut file = postcard::to_extend(contents, [magic, &[VERSION]].concat()).expect(PLAIN_DATA);
+    let mut file = append(contents, [magic, &[VERSION]].concat()).expect(PLAIN_DATA);
     file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
     file.shrink_to_fit();
     file
@@ -359,10 +364,10 @@ fn encode_systems(table: &SummaryTable<Aggregate>) -> Vec<u8> {
     if table.rows.is_empty() {
         return Vec::new();
     }
-    let append = |out, ((number, _), row): &(RowKey, Aggregate)| {
-        postcard::to_extend(&(number, row, row.more()), out).expect(PLAIN_DATA)
+    let add_row = |out, ((number, _), row): &(RowKey, Aggregate)| {
+        append(&(number, row, row.more()), out).expect(PLAIN_DATA)
     };
-    zstd::bulk::compress(&table.rows.iter().fold(Vec::new(), append), FASTEST)
+    zstd::bulk::compress(&table.rows.iter().fold(Vec::new(), add_row), FASTEST)
         .expect("any bytes can be compressed")
 }
 
@@ -411,10 +416,9 @@ fn encode_rows<V: Serialize, M: Serialize>(
     used: &mut UsedNames,
     more: impl Fn(&V) -> M,
 ) -> Vec<u8> {
-    let append = |out, (key, row): &(RowKey, V)| {
-        postcard::to_extend(&(used.key(*key), row, more(row)), out).expect(PLAIN_DATA)
-    };
-    table.rows.iter().fold(Vec::new(), append)
+    let add_row =
+        |out, (key, row): &(RowKey, V)| append(&(used.key(*key), row, more(row)), out).expect(PLAIN_DATA);
+    table.rows.iter().fold(Vec::new(), add_row)
 }
 
 fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {

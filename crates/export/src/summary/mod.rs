@@ -4,6 +4,7 @@
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
 mod absence;
+mod append;
 mod digest;
 mod drops;
 mod established;

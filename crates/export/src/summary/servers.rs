@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use crosstap_record::{Handshake, Traffic};
 use serde::{Deserialize, Serialize};
 
+use super::append::append;
 use super::leaders::{bar, rank};
 use super::{Aggregate, Established, Merge};
 
@@ -171,11 +172,11 @@ impl Servers {
             written.note_dropped(&dropped);
             return written.encode();
         }
-        let table = postcard::to_extend(self, Vec::new())?;
+        let table = append(self, Vec::new())?;
         let rows = || self.rows.iter().map(|server| &server.aggregate);
-        let table = rows().try_fold(table, |out, row| postcard::to_extend(&row.established, out))?;
+        let table = rows().try_fold(table, |out, row| append(&row.established, out))?;
         let has_legs = rows().any(|row| row.legs.is_some());
-        rows().filter(|_| has_legs).try_fold(table, |out, row| postcard::to_extend(&row.legs, out))
+        rows().filter(|_| has_legs).try_fold(table, |out, row| append(&row.legs, out))
     }
 
     /// A version 1 file has no bytes for this table. Since version 4, each row's [`Established`] follows it.

@@ -21,10 +21,7 @@ pub fn follow(taps: &[CapturedTap], wholes: &[Sample], precedences: &[Precedence
     if !moving.is_empty() {
         let sample = |(tap, whole): (_, &Sample)| {
             let flows = &whole.traffic.flows;
-            match !whole.is_whole
-                || flows.is_full()
-                || flows.names().any(|name| has_any_series(name, &moving))
-            {
+            match flows.is_full() || flows.names().any(|name| has_any_series(name, &moving)) {
                 true => Sample::opposite_of(&moving, tap, max_sightings),
                 false => Sample::default(),
             }

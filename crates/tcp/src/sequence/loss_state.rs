@@ -212,6 +212,14 @@ impl LossState {
         }
     }
 
+    #[inline]
+    pub(super) fn further_heap_block(&self) -> Option<(*const u8, usize)> {
+        match self {
+            LossState::Resent { rest, .. } => rest.runs.heap_block(),
+            _ => None,
+        }
+    }
+
     pub(super) fn edit_holes<T>(&mut self, edit: impl FnOnce(&mut Holes, &mut CaptureLoss) -> T) -> T {
         self.edit(|boxed| edit(&mut boxed.holes, &mut boxed.capture_loss))
     }

@@ -94,11 +94,18 @@ impl FlatState {
         chunk: usize,
         numbers: &mut [LaneGroup; CHUNK],
     ) -> u64 {
-        let mut lanes = 0;
-        for (at, numbers) in numbers.iter_mut().enumerate() {
-            let (group, mask) =
-                compare(simd, before.group(chunk * CHUNK + at), self.group(chunk * CHUNK + at));
-            *numbers = group;
+        let (mut lanes, first) = (0, chunk * CHUNK);
+        let [old, new] = [before, self].map(|state| state.groups.get(first..).unwrap_or_default());
+        // Most states keep their number of groups.
+        let both = old.len().min(new.len()).min(CHUNK);
+        for at in 0..both {
+            let mask;
+            (numbers[at], mask) = compare(simd, &old[at], &new[at]);
+            lanes |= u64::from(mask) << (LANES * at);
+        }
+        for (at, numbers) in (both..old.len().max(new.len())).zip(&mut numbers[both..]) {
+            let mask;
+            (*numbers, mask) = compare(simd, before.group(first + at), self.group(first + at));
             lanes |= u64::from(mask) << (LANES * at);
         }
         lanes
