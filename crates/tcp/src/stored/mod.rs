@@ -168,8 +168,13 @@ impl Stored for i32 {
 }
 
 impl Stored for i64 {
+    #[inline]
     fn put(&self, out: &mut Vec<u8>) {
-        (self << 1 ^ self >> 63).cast_unsigned().put(out);
+        // These are differences from what is usual, and most are zero.
+        match self {
+            0 => out.push(number_bytes(0).0[0]),
+            _ => (self << 1 ^ self >> 63).cast_unsigned().put(out),
+        }
     }
 
     fn get(input: &mut StateReader) -> Option<i64> {

@@ -91,7 +91,9 @@ impl Vantages {
         };
         let differences = self.recount.as_ref().map_or(&[][..], |recount| &recount.census);
         for (at, (own, plain)) in census.iter_mut().zip(self.plain_census(sender)).enumerate() {
-            *own = differences.get(at).map_or(plain, |&difference| plain + difference);
+            *own = differences
+                .get(at)
+                .map_or(plain, |&(packets, bytes)| plain + Volume { packets, bytes, repeats: 0 });
         }
         census
     }
@@ -112,11 +114,12 @@ impl Vantages {
         }
         if !is_plain && !self.has_duplicates() {
             let differences = &mut self.recount.get_or_insert_default().census;
-            differences.clear();
-            differences.reserve_exact(census.len());
-            differences.extend_from_slice(census);
+            if differences.len() != census.len() {
+                *differences = vec![(0, 0); census.len()].into();
+            }
+            differences.iter_mut().zip(census).for_each(|(kept, own)| *kept = (own.packets, own.bytes));
         } else if let Some(recount) = &mut self.recount {
-            recount.census = Vec::new();
+            recount.census = Box::default();
             self.recount.take_if(|recount| recount.is_empty());
         }
     }
@@ -193,7 +196,7 @@ impl Vantages {
 
     /// Whether a vantage has neither shown some packets nor awaits them.
     pub(in crate::dedup::vantages) fn has_given_up_copies(&self, at: usize) -> bool {
-        self.recount.as_ref().and_then(|own| own.census.get(at)).is_some_and(|own| own.packets < 0)
+        self.recount.as_ref().and_then(|own| own.census.get(at)).is_some_and(|&(packets, _)| packets < 0)
     }
 
     fn has_shown_fin(&self, own: &Vantage, sender: &HalfConnection) -> bool {

@@ -91,15 +91,17 @@ impl Vantages {
         context: &SegmentContext,
     ) -> Option<BeforeSighting> {
         let (stream, own) = (&sender.stream, &self.list[at]);
-        let (tap, is_active, is_alone) = (own.tap, own.active, self.active().count() == 1);
-        let is_two_sided = self.active().filter(|other| other.tap == tap).count() > 1;
-        let has_other_ttl = ![segment.ttl, 0].contains(&former_ttl);
-        let skips = segment.seq().is_after(own.stream.next) && stream.next.is_after(own.stream.next);
+        let (tap, is_active, has_other_ttl) = (own.tap, own.active, ![segment.ttl, 0].contains(&former_ttl));
+        let is_two_sided = |all: &Vantages| all.active().filter(|other| other.tap == tap).count() > 1;
         if !self.has_ledger() {
+            let is_alone = self.active().count() == 1;
+            let skips = segment.seq().is_after(own.stream.next) && stream.next.is_after(own.stream.next);
             let is_plain = is_active
                 && match is_alone {
                     true => !has_other_ttl,
-                    false => self.series_score.is_proof() && !(is_two_sided && (has_other_ttl || skips)),
+                    false => {
+                        self.series_score.is_proof() && !((has_other_ttl || skips) && is_two_sided(self))
+                    }
                 };
             // A handshake can pass two taps of sprayed layers, or a mirror that shows only a sample.
             let is_needed = match sender.has(SeenFlags::PLAIN_ACK) {
@@ -126,7 +128,7 @@ impl Vantages {
             self.note_latecomers(at, self.is_late(sender, segment, context), segment, sender);
         }
         // A route that has become longer or shorter is still one lane.
-        let is_rerouted = has_other_ttl && is_active && !is_alone && !is_two_sided;
+        let is_rerouted = has_other_ttl && is_active && self.active().count() > 1 && !is_two_sided(self);
         if let Some(ledger) = self.ledger_mut().filter(|_| is_rerouted) {
             let lane = |ttl| ledger.lanes_where(|lane| (lane.tap, lane.ttl) == (tap, ttl));
             ledger.edit_lanes(if lane(segment.ttl) == 0 { lane(former_ttl) } else { 0 }, |lane| {
@@ -266,10 +268,12 @@ impl Vantages {
     /// Closes the ledger once one lane is left, or the vantages are a plain series.
     fn review_ledger(&mut self, sender: &HalfConnection, segment: &Segment, lag: ShortMicros) {
         let now = segment.short_time();
-        let (is_alone, evidence) = (self.active().count() == 1, self.series_evidence(None));
-        let may_close =
-            is_alone || (self.series_score.is_proof() && self.join().is_none() && !self.needs_layers());
-        let Some(recount) = self.recount.as_mut().filter(|_| may_close) else { return };
+        let is_alone = self.active().count() == 1;
+        if !(is_alone || (self.series_score.is_proof() && self.join().is_none() && !self.needs_layers())) {
+            return;
+        }
+        let evidence = self.series_evidence(None);
+        let Some(recount) = &mut self.recount else { return };
         let Some(ledger) = &mut recount.open else { return };
         let lane_of = |ledger: &Ledger, own: &Vantage| {
             ledger.lanes_where(|lane| (lane.tap, lane.ttl) == (own.tap, own.ttl))
