@@ -42,10 +42,10 @@ pub static READ_TABLES: LazyLock<Box<ReadTables>> = LazyLock::new(|| {
 pub struct ReadTable<const N: usize> {
     /// By number. Only narrow symbols have one.
     layouts: [SymbolLayout<N>; NUMBERS],
-    /// By a kind of shape and a symbol's number: where the next packet's context begins in `entries`.
-    contexts: [[u16; NUMBERS]; shape::KINDS],
-    /// By a shape's number.
-    kinds: [u8; NUMBERS],
+    /// By a kind of shape, and below that a symbol's number: where the next packet's context begins in `entries`.
+    contexts: [u16; 1 << u16::BITS],
+    /// By a shape's number: where its kind begins in `contexts`.
+    kinds: [u16; NUMBERS],
     /// By context and the stream's next bits: the [`Symbol`]. Unless it is listed and narrow, it counts as having
     /// [`UNUSUAL_BITS`] raw bits.
     entries: [u16; 1 << u16::BITS],
@@ -56,6 +56,8 @@ pub struct ReadTable<const N: usize> {
 
 /// More than a narrow symbol takes with its word.
 const UNUSUAL_BITS: u32 = 48;
+const _: () =
+    assert!(longest_word(4) + WIDE_BITS <= UNUSUAL_BITS && longest_word(8) + WIDE_BITS <= UNUSUAL_BITS);
 
 /// A symbol's number, and below that how many bits of a stream it takes.
 /// It has 16 bits, and is widened only once, as it leaves its table.
@@ -102,14 +104,14 @@ impl Symbol {
 impl<const N: usize> ReadTable<N> {
     /// That of `bits`, in the context that follows from the `previous` symbol and a `kind` of shape.
     #[inline(always)]
-    fn entry(&self, previous: Symbol, kind: usize, bits: u64) -> Symbol {
-        let context = self.contexts[kind % shape::KINDS][previous.number()];
+    fn entry(&self, previous: Symbol, kind: u16, bits: u64) -> Symbol {
+        let context = self.contexts[usize::from(kind) | previous.number()];
         Symbol(self.entries[usize::from(context) | low_bits(bits, longest_word(N)) as usize].into())
     }
 
     /// The symbol with which `bits` begin, without its raw bits.
     #[inline(always)]
-    pub fn word(&self, previous: Symbol, kind: usize, bits: u64) -> Symbol {
+    pub fn word(&self, previous: Symbol, kind: u16, bits: u64) -> Symbol {
         self.word_of(self.entry(previous, kind, bits), bits)
     }
 
@@ -126,9 +128,9 @@ impl<const N: usize> ReadTable<N> {
     ///
     /// `lookahead` equals `bits` for the length of a word. It is known sooner, so the look-up need not wait for the stream.
     #[inline(always)]
-    pub fn narrow_symbol(&self, previous: Symbol, kind: usize, lookahead: u64, bits: u64) -> Option<Symbol> {
+    pub fn narrow_symbol(&self, previous: Symbol, kind: u16, lookahead: u64, bits: u64) -> Option<Symbol> {
         let entry = self.entry(previous, kind, lookahead);
-        if entry.len() < UNUSUAL_BITS {
+        if entry.len() < longest_word(N) + WIDE_BITS {
             return Some(entry);
         }
         std::hint::cold_path();
@@ -149,21 +151,23 @@ impl<const N: usize> ReadTable<N> {
     }
 
     #[inline(always)]
-    pub fn kind(&self, symbol: Symbol) -> usize {
-        self.kinds[symbol.number()].into()
+    pub fn kind(&self, symbol: Symbol) -> u16 {
+        self.kinds[symbol.number()]
     }
 
     fn fill(&mut self, model: &Model, fields: &[Field; N], layout: fn(&[Class; N]) -> SymbolLayout<N>) {
         self.listed.copy_from_slice(&model.symbols);
         self.raw_bits.fill(UNUSUAL_BITS as u8);
         for (number, &symbol) in model.symbols.iter().enumerate() {
-            self.kinds[number] = shape::kind(symbol) as u8;
+            self.kinds[number] = (shape::kind(symbol) << NUMBER_BITS) as u16;
             if let bits @ ..WIDE_BITS = raw_bits(fields, symbol) {
                 self.raw_bits[number] = bits as u8;
                 self.layouts[number] = layout(&classes(fields, symbol));
             }
         }
-        for (kind, contexts) in self.contexts.iter_mut().enumerate() {
+        for (kind, contexts) in
+            self.contexts.as_chunks_mut::<NUMBERS>().0[..shape::KINDS].iter_mut().enumerate()
+        {
             *contexts = std::array::from_fn(|number| u16::from(model.next[number][kind]) << longest_word(N));
         }
         for (context, code) in model.codes.iter().enumerate() {
