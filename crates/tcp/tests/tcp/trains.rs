@@ -123,6 +123,25 @@ fn lanes_of<'a>(batch: &'a mut SegmentBatch, sightings: &[Sighting]) -> KeyLanes
     lanes
 }
 
+/// Among many that say nothing of the frame, one ACK covers its first segment: a whole one, or one that has shrunk.
+#[test]
+fn both_paths_agree_on_what_acks_say_of_a_resent_frame() {
+    let mut comparison = Comparison::default();
+    for (first_bytes, has_counts) in [(1_460, true), (1_200, false)] {
+        let frame = |ms: f64, index: u32| client(ms, "A", 1_000 + 4_380 * index, 5_000, 4_380);
+        let acked = |index: u32| [0, first_bytes, 4_380][index as usize / 30];
+        let ack = |index: u32| server(410.0 + f64::from(index), "A", 5_000, 1_000 + acked(index), 0);
+        let opening = handshake().into_iter().map(|own| own.with(|own| own.mss = 1_460));
+        let sent = opening.chain([frame(100.0, 0), frame(101.0, 1), frame(400.0, 0)]).chain((0..90).map(ack));
+        let shown = dressed(sent.collect(), Headers::Ids);
+        assert_eq!(record(&shown).c2s.retransmissions.is_some(), has_counts);
+        for seed in 0..20 {
+            comparison.run(shown.clone(), &RULES, &mut StdRng::seed_from_u64(seed), &format!("seed {seed}"));
+        }
+    }
+    comparison.assert_share(70);
+}
+
 #[test]
 fn both_paths_agree_where_taps_cut_off_sacks() {
     let (mut comparison, mut nulls) = (Comparison::default(), 0);
