@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
 
+use crosstap_testkit::find_program;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -73,6 +74,7 @@ const NFDUMPS: [&str; 8] =
 
 #[test]
 fn nfdump_has_each_records_counts_and_knows_which_are_partial() {
+    let Some(_) = find_program("nfcapd") else { return };
     let mut source = Source::new();
     source.add("a", FEW);
     let (records, flows) = (parse(&source.lines()), collected(&source, ""));
@@ -89,6 +91,7 @@ fn nfdump_has_each_records_counts_and_knows_which_are_partial() {
 
 #[test]
 fn a_filter_goes_by_real_addresses_and_a_sample_of_pseudonyms_is_the_same_for_each_target() {
+    let Some(_) = find_program("nfcapd") else { return };
     let mut source = Source::new();
     source.add("a", 4 * FEW);
     let (filter, key) = ("--address 100.64.0.0/10 --established", source.write("key", KEY));
@@ -146,6 +149,7 @@ fn decoded(stream: &[u8]) -> Vec<Value> {
 
 #[test]
 fn a_tcp_collector_that_does_not_read_a_batch_gets_it_again_and_unknown_figures_are_left_out() {
+    let Some(_) = find_program("tshark") else { return };
     let mut source = Source::new();
     source.add("a", FEW);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -186,6 +190,7 @@ fn a_tcp_collector_that_does_not_read_a_batch_gets_it_again_and_unknown_figures_
 
 #[test]
 fn no_file_gets_a_receipt_while_the_collectors_host_refuses_datagrams() {
+    let Some(_) = find_program("tshark") else { return };
     let mut source = Source::new();
     source.add("a", 10);
     let collector = UdpSocket::bind("127.0.0.1:0").unwrap();
