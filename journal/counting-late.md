@@ -25,7 +25,7 @@ One shard of full load, 140 taps, a stall of 20 s, in a model. Cells give one ta
 |---|---|
 | The owner goes on once a live tap has *lost* 5 s | A tap that is steadily 8 s late would otherwise mark all records for good. With 4 s, a stall of 4 s could mark some |
 | With half of the taps or more behind, it goes only as far as the deadlines demand | The node may be the one that is cut off. It is fenced before it has marked anything |
-| Lag that most taps share on their links is not lost time | With links at 62% of the need, 97% of the records were partial and all were still late. Deferred shards went on without any tap, so the overload was hidden and nothing was paused |
+| A tap's backlog is not lost time while most taps have one, or while commits trail even the slowest tap, unless it pays a debt | With links at 62% of the need, 97% of the records were partial and all were still late. Deferred shards went on without any tap, so the overload was hidden and nothing was paused. To excuse the debtors too made 236 records late after a site cut on full links |
 | Each shard commits from when each tap owes time | That is the acknowledgement, so owed slices stay at the tap |
 | Late slices join the next step that moves | In a prototype, a step of only late slices was counted twice after a move |
 | Every record that closes while time is owed is partial | Nothing says whose the missing packets are |

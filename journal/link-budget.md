@@ -93,7 +93,8 @@ These expected failures on overloaded links were run again in the simulator:
 |---|---|---|
 | `full_links_carry_each_copy_once`: 1.51 bytes for one | A copy that crawls over one full link looks like a slow disk | Waiting 20 s while the own link is saturated gave 1.37. Doing so while copies queue up passed. But commits then moved in such fits that narrow links paused no shard |
 | `shards_are_paused_before_a_buffer_overflows_although_commits_move_in_fits` | A pause needs commits in each sixth of two minutes, since a fault looks like a stand | Thirds in place of sixths changed nothing |
-| `links_that_are_too_narrow_for_the_traffic_make_records_late_but_not_partial`: 291 partial in seed 0 | A tap cannot tell whose link slows its turn, and the node takes the blame only once copies queue up | Taking it whenever any copy is slow cleared seeds 0 and 1, and left 141 in seed 2. It would also excuse narrow taps at full load, where every copy is slow |
-| `no_record_of_two_taps_is_partial_just_after_a_nodes_link_has_filled` | The same | It still failed, also when the blame was kept for 20 s longer |
+
+Two more had healthy taps blamed for a node's full link, since a tap cannot tell whose link slows its turn. Letting the node take the blame whenever a copy is slow left 141 partial records in one seed.
+They pass now that the node asks instead whether going on without a tap would help: see [counting late](counting-late.md#the-rules).
 
 The README's other rows on overload and late records still fail too. Their causes are not a node's link, and nothing new was tried for them.

@@ -129,3 +129,8 @@ The idle cores are gone at full load: the machines are busy. The last node was t
 2. **Late packets are the dearest.** They miss the trains, and go one by one through the general path and the ledger. In the 10 s of catching up, the node was never idle, and `observe_general`,
    `observe_in_vantage` and the ledger took 23% of its samples. Before the cut, the first two took 3%. Commits trailed by 11 s at the end of the cut, and by 28 s once the backlog had come.
    Those records are marked, and their inferred counts are not used. So late packets need only be counted, which was not tried.
+
+### With late packets only counted
+
+**Question.** Late packets now cost less than punctual ones, and a worker runs fewer instructions. Do seven nodes keep the deadline at their share of full load,
+in the SYN burst, through a site's cut, a site's loss and the leader's death? One machine cannot generate that load.

@@ -492,9 +492,7 @@ fn a_nodes_full_link_does_not_hold_the_watermarks_of_two_taps_back() {
     });
 }
 
-/// A node knows that its link is full only once copies queue up there. Until then, the taps count as behind.
 #[test]
-#[should_panic(expected = "NeedlesslyPartial")]
 fn no_record_of_two_taps_is_partial_just_after_a_nodes_link_has_filled() {
     two_taps_on_full_links(|run| run.finish());
 }

@@ -2,7 +2,7 @@
 //!
 //! It refuses no packet, so each node decides for itself, and needs no leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
@@ -24,7 +24,7 @@ pub(crate) struct Leaves {
     behind: Vec<(TapId, CaptureTime)>,
     /// The present at that review.
     present: CaptureTime,
-    /// By tap: how much of its lag came about while most taps' links held them back.
+    /// By tap: how much of its lag came about while the cluster was short.
     shared_lags: BTreeMap<TapId, Micros>,
     /// What the workers were last told.
     given: Arc<[Leave]>,
@@ -64,26 +64,40 @@ impl Leaves {
         self.behind.binary_search_by_key(&tap, |&(tap, _)| tap).is_ok()
     }
 
-    /// If most taps cannot get their slices through, it is the network that is short. To go on without them would mark every
-    /// record, and leave as much to carry. So that lag is not a tap's own, also while it makes it up.
-    fn note_shared_lags(&mut self, moment: Moment, taps: &[Awaited]) {
-        let Moment { lags, now, .. } = moment;
-        let unsent = |id: TapId| lags.of(id.into()).unsent();
-        let is_held = |id: TapId| unsent(id) > Micros::ZERO && lags.silence(id.into(), now) <= PATIENCE;
-        let held = Vec::from_iter(taps.iter().map(|tap| tap.id).filter(|&id| is_held(id)));
-        if 2 * held.len() > taps.len() {
-            self.shared_lags.extend(held.into_iter().map(|id| (id, Micros::MAX)));
-        }
-        self.shared_lags.retain(|&id, shared| {
-            *shared = unsent(id).min(*shared);
-            *shared > Micros::ZERO
-        });
+    /// If most taps cannot get their slices through, or the commits trail even the slowest, it is the nodes or the network that are
+    /// short. To go on without a tap would then mark records, and leave as much to carry. So the lag of a tap that has a backlog is not
+    /// its own, also while it makes that up.
+    fn note_shared_lags(
+        &mut self,
+        moment: Moment,
+        taps: &[Awaited],
+        mut lost: impl FnMut(CaptureTime) -> Micros,
+    ) {
+        let Moment { cluster, lags, now, .. } = moment;
+        let unsent = |tap: &Awaited| {
+            lags.of(tap.id.into()).last_heartbeat().map_or(Micros::ZERO, |beat| beat.buffer.unsent)
+        };
+        let is_heard = |tap: &Awaited| lags.silence(tap.id.into(), now) <= PATIENCE;
+        let queued = taps.iter().filter(|tap| unsent(tap) > cluster.layout.step && is_heard(tap)).count();
+        let slowest = taps.iter().map(|tap| tap.reach).min().unwrap_or(CaptureTime::ZERO);
+        let is_short =
+            2 * queued > taps.len() || slowest > cluster.highest_position() + cluster.layout.step + PATIENCE;
+        // A tap that pays a debt is itself the cause of the backlog, and others' records must not wait for it.
+        let debtors = BTreeSet::from_iter(cluster.owed.values().flat_map(|debts| &debts.taps));
+        let shared = |tap: &Awaited| {
+            let most = if is_short && is_heard(tap) && !debtors.contains(&tap.id) {
+                Micros::MAX
+            } else {
+                *self.shared_lags.get(&tap.id)?
+            };
+            Some((tap.id, lost(tap.reach).min(most)))
+        };
+        self.shared_lags = taps.iter().filter(|tap| unsent(tap) > Micros::ZERO).filter_map(shared).collect();
     }
 
     fn find_behind(&mut self, moment: Moment) {
         let Moment { lags, now, .. } = moment;
         let taps = moment.awaited();
-        self.note_shared_lags(moment, &taps);
         if 2 * taps.iter().filter(|tap| lags.silence(tap.id.into(), now) <= SILENT).count() <= taps.len() {
             self.heard_few_at = now;
         }
@@ -93,10 +107,9 @@ impl Leaves {
         let can_judge = lags.has_heard(now) && (lags.is_settled(now) || now >= self.heard_few_at + RECONNECT);
         let (position, first) = (moment.cluster.lowest_position(), moment.first_packet(present));
         // Most taps stand at the same few times.
-        let mut verdicts = BTreeMap::new();
-        let mut is_overdue = |reach, patience| {
-            *verdicts.entry((reach, patience)).or_insert_with(|| moment.is_overdue(reach, first, patience))
-        };
+        let mut known = BTreeMap::new();
+        let mut lost = |reach| *known.entry(reach).or_insert_with(|| moment.overdue_by(reach, first));
+        self.note_shared_lags(moment, &taps, &mut lost);
         let has_lost_time = |&&Awaited { id, tap, reach, has_ended }: &&Awaited| {
             if !(can_judge || self.is_behind(id)) {
                 return false;
@@ -107,9 +120,9 @@ impl Leaves {
             }
             let patience = PATIENCE + self.shared_lags.get(&id).copied().unwrap_or(Micros::ZERO);
             lags.stood_still(id.into(), now) > moment.cluster.layout.step + patience
-                || is_overdue(reach, patience)
+                || lost(reach) > patience
                 // A shard that has moved here lacks all that the tap sent after the shard's last commit.
-                || (silence > LONG_WAIT && is_overdue(position.max(tap.given_up).max(tap.from).min(reach), patience))
+                || (silence > LONG_WAIT && lost(position.max(tap.given_up).max(tap.from).min(reach)) > patience)
         };
         let behind =
             taps.iter().filter(has_lost_time).map(|tap| (tap.id, lags.stand(tap.id, tap.reach, now)));
@@ -174,8 +187,8 @@ impl<'a> Moment<'a> {
         first_not(CaptureTime::ZERO..present, |seen| self.lags.precedes_all_feeds(seen))
     }
 
-    /// Whether a shard that stands at `position` should have had its next batch longer than `patience` ago.
-    fn is_overdue(&self, position: CaptureTime, first: CaptureTime, patience: Micros) -> bool {
+    /// How long ago a shard that stands at `position` should have had its next batch.
+    fn overdue_by(&self, position: CaptureTime, first: CaptureTime) -> Micros {
         // Since the taps passed the oldest open record, or the oldest packet that is not booked.
         let oldest = [
             self.cluster.settings.schedule.silent_before(position),
@@ -183,7 +196,8 @@ impl<'a> Moment<'a> {
         ];
         // That batch should have come as long after the batch of that packet as their starts are apart.
         let expected = |seen| position.saturating_since(self.cluster.layout.floor(seen));
-        oldest.into_iter().map(|seen| seen.max(first)).any(|seen| self.used(seen) > expected(seen) + patience)
+        let overdue_by = |seen| self.used(seen).saturating_sub(expected(seen));
+        overdue_by(oldest[0].max(first)).max(overdue_by(oldest[1].max(first)))
     }
 
     /// The position at which the records and the bookings leave that can wait no longer.

@@ -124,12 +124,6 @@ impl TapLag {
         self.last.as_ref().map(|beat| beat.watermark).filter(|&watermark| watermark > CaptureTime::ZERO)
     }
 
-    /// How much of what the tap has captured its link holds back.
-    pub fn unsent(&self) -> Micros {
-        let unsent = self.last.as_ref().zip(self.watermark());
-        unsent.map_or(Micros::ZERO, |(beat, watermark)| beat.buffer.captured.saturating_since(watermark))
-    }
-
     fn has_ended(&self) -> bool {
         self.last.as_ref().is_some_and(|beat| beat.end.is_some_and(|end| end.until == beat.watermark))
     }
