@@ -27,6 +27,7 @@ The accuracy lab's captures, of real Linux with a known fate for each packet, we
 | Sprayed taps, no timestamps | Loss and queues between two parallel taps | Taps stand in series only if a header proves a copy, or they share over a third |
 | Reused ports | A slow server, and lost SYNs | What an end sends before its SYN is of an older connection |
 | No SACK and no timestamps | 45 losses for 7, and 50 for 10 | Past the last tap, the receiver must have asked for that very segment |
+| An answer that is lost before the first tap, found by a tester (a model) | A slow server, in IPv6 or after 16 lost segments | Only the next IP ID or a burst shows a first try. Otherwise both causes are named |
 | Lost ACKs | A loss in 4 sound connections | A repeated FIN proves nothing, nor does an ACK that comes too soon after the repeat |
 
 Of 3,193 established connections in 18 captures, 3,036 now have the true number of losses from their first tap on, and 6 have too many. One of the 2,548 without a loss gets a verdict, beside a mirror that drops packets.

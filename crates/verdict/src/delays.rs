@@ -9,8 +9,6 @@ use crate::flow::Flow;
 use crate::median::median;
 
 const SLOW_ANSWER: Micros = SECOND;
-/// IP IDs that are this close count a connection's packets.
-const COUNTING_IDS: u16 = 16;
 /// A queue holds most packets up for longer than this, which is more than a delayed ACK of Linux takes.
 const QUEUED: Micros = Micros::from_millis(50);
 const LEAST_SAMPLES: usize = 10;
@@ -21,11 +19,17 @@ pub(crate) fn slow_server(up: &Flow, down: &Flow) -> Option<Finding> {
     let request = up.data().rfind(|piece| piece.tries[0].index < answer.index)?;
     let taken = up.answer_to(request.span.end).filter(|taken| taken.index < answer.index)?.rung;
     let before = down.sent.iter().rfind(|sent| sent.index < answer.index)?.rung;
-    // Then earlier tries of the answer were lost before the first tap.
-    let ids_apart = answer.rung.segment.ip_id.wrapping_sub(before.segment.ip_id);
+    // Earlier tries may have been lost before the first tap. But they would have used up IP IDs, and a sender that has timed out
+    // sends one segment alone.
+    let is_next = answer.rung.segment.ip_id == before.segment.ip_id.wrapping_add(1);
+    let acked_at = down.answer_to(answer.end()).map_or(0, |ack| ack.index);
+    let has_company =
+        down.data().any(|piece| piece.span.start >= answer.end() && piece.tries[0].index < acked_at);
     let took = answer.rung.segment.time.saturating_since(taken.segment.time);
-    (answer.start == start && took > SLOW_ANSWER && !(2..=COUNTING_IDS).contains(&ids_apart))
-        .then_some(Finding::SlowServer { took })
+    (answer.start == start && took > SLOW_ANSWER).then(|| match is_next || has_company {
+        true => Finding::SlowServer { took },
+        false => Finding::LateAnswer { took, first_seen_at: down.tap(answer.rung.first().column) },
+    })
 }
 
 /// Each goes by how far a delay rose above its least, which no offset between two clocks changes.

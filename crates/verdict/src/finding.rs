@@ -35,6 +35,11 @@ pub enum Finding {
     SlowServer {
         took: Micros,
     },
+    /// The server was slow, or its first tries were lost before that tap.
+    LateAnswer {
+        took: Micros,
+        first_seen_at: TapId,
+    },
     ClosedWindow {
         is_from_client: bool,
         lasted: Micros,
@@ -91,6 +96,7 @@ impl Finding {
             Finding::Stalled { size: Size::OnlyLargeAreLost { .. }, .. } => "only_large_segments_lost",
             Finding::Stalled { .. } | Finding::AcksLost { .. } => "stalled",
             Finding::SlowServer { .. } => "slow_server",
+            Finding::LateAnswer { .. } => "late_answer",
             Finding::ClosedWindow { .. } => "closed_window",
             Finding::SmallWindow { .. } => "small_window",
             Finding::Queue { .. } => "queue",
@@ -133,6 +139,11 @@ impl Finding {
             Finding::SlowServer { took } => format!(
                 "Slow server: it acknowledged the request, and began to answer {} later.",
                 seconds(took)
+            ),
+            Finding::LateAnswer { took, first_seen_at } => format!(
+                "Late answer: it came {} after the request was acknowledged. The server was slow, or its answer was lost before {}.",
+                seconds(took),
+                name(first_seen_at)
             ),
             Finding::ClosedWindow { is_from_client, lasted } => {
                 format!(

@@ -397,6 +397,16 @@ fn only_the_answer_to_the_first_request_can_be_slow() {
 }
 
 #[test]
+fn a_lone_late_segment_may_be_a_repeat_unless_its_ip_id_is_the_next() {
+    let kind = |ip_id| {
+        let mut wire = Wire::open(true);
+        wire.wait(8000).send(SERVER, 1..1 + MSS, 101, 3, |answer| answer.ip_id = ip_id);
+        wire.wait(22).ack(1, 3).wait(22).pairs(1..5, 0).ladder().findings()[0].kind()
+    };
+    assert_eq!([0, 1, 17].map(kind), ["late_answer", "slow_server", "late_answer"]);
+}
+
+#[test]
 fn a_queue_is_a_delay_that_rose_and_a_delayed_ack_is_none() {
     let said = "Queue: most of the server's segments took 200 ms more than the quickest, after access.";
     assert_eq!(Wire::open(true).pairs(0..4, 0).pairs(4..40, 200).verdict(), said);
