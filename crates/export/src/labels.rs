@@ -44,7 +44,7 @@ pub(crate) struct NatLabel {
     pub name: NameId,
     /// Its inside and its outside taps, as far as they are known.
     pub taps: [Vec<TapId>; 2],
-    /// The sites that have taps on both its sides.
+    /// The sites that have taps on both its sides. A side without a known tap may be at any.
     pub sites: Vec<NameId>,
     /// The groups that hold any of its inside addresses.
     pub inside_groups: Vec<NameId>,
@@ -72,7 +72,25 @@ impl Labels {
         taps.into_iter().for_each(|(name, site)| labels.add(name, site));
         labels.nat_labels =
             labels.groups.clone().nats().declared().iter().map(|nat| labels.label_nat(nat)).collect();
+        labels.find_inside_taps();
         labels
+    }
+
+    /// Captures may lack all of a NAT's inside taps. Any tap then stands in, unless another NAT has the same subscribers.
+    fn find_inside_taps(&mut self) {
+        let nats = self.groups.nats().declared();
+        for ((id, nat), label) in (0..).zip(nats).zip(&self.nat_labels) {
+            let overlaps = |other: &&Nat| {
+                other
+                    .inside
+                    .iter()
+                    .any(|one| nat.inside.iter().any(|own| own.contains(one) || one.contains(own)))
+            };
+            if label.taps[0].is_empty() && nats.iter().filter(overlaps).count() == 1 {
+                self.taps.iter_mut().for_each(|tap| tap.inside_of.push(id));
+            }
+            label.taps[0].iter().for_each(|&tap| self.taps[usize::from(tap)].inside_of.push(id));
+        }
     }
 
     fn label_nat(&mut self, nat: &Nat) -> NatLabel {
@@ -80,10 +98,12 @@ impl Labels {
             .map(|names| Vec::from_iter(names.iter().filter_map(|name| self.tap_id(name))));
         let shared = |[inside, outside]: [BTreeSet<u32>; 2]| inside.intersection(&outside).copied().collect();
         let systems = |prefixes| self.groups.systems().map(|all| all.within(prefixes)).unwrap_or_default();
+        let sites = |taps: &Vec<TapId>| match taps[..] {
+            [] => self.name_ids.iter().map(|ids| ids.site).collect(),
+            _ => taps.iter().map(|&tap| self.name_ids(tap).site).collect(),
+        };
         NatLabel {
-            sites: shared(
-                taps.each_ref().map(|taps| taps.iter().map(|&tap| self.name_ids(tap).site).collect()),
-            ),
+            sites: shared(taps.each_ref().map(sites)),
             inside_groups: Vec::from_iter(self.groups.within(&nat.inside)),
             systems: shared([systems(&nat.inside), systems(&nat.pool)]),
             name: self.names.id(&nat.name),
@@ -100,9 +120,7 @@ impl Labels {
     fn add(&mut self, name: String, site: String) {
         self.ids.insert(name.clone(), self.taps.len() as TapId);
         self.name_ids.push(NameIds { tap: self.names.id(&name), site: self.names.id(&site) });
-        let nats = (0..).zip(self.groups.nats().declared());
-        let inside_of = nats.filter(|(_, nat)| nat.inside_taps.contains(&name)).map(|(id, _)| id).collect();
-        self.taps.push(TapLabel { name, site, inside_of });
+        self.taps.push(TapLabel { name, site, inside_of: Vec::new() });
         self.ranks.take();
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_export::summary::{
-    Aggregate, Count, LinkStats, Merge, NatDoubt, NatLink, Summary, TrafficSums, Unpaired, is_much,
+    Aggregate, Count, LinkStats, Merge, NatDoubt, NatLink, Scope, Summary, TrafficSums, Unpaired, is_much,
 };
 use crosstap_record::{Leg, Nat};
 
@@ -96,32 +96,36 @@ fn percent(ratio: Option<f64>) -> Value {
     ratio.map_or(Value::Null, |ratio| Value::Decimal(100.0 * ratio))
 }
 
-/// Makes null those of a row's figures that come from legs which it lacks.
-pub fn forget_unpaired(cells: &mut Cells, row: &Aggregate) {
-    if row.legs.is_none() {
-        return;
-    }
-    // Loss between taps is a difference of two legs' sums, and a gap seldom leaves out both.
-    let size = |sums: &TrafficSums, column| sums.signed_sum(column).map_or(0, |sum| sum.0.unsigned_abs());
-    let left_out =
-        size(&row.left_out_traffic, "lost_between_taps").max(size(&row.left_out_traffic, "lost_after_tap"));
-    let is_uneven = is_much(left_out, size(&row.traffic, "lost_between_taps"));
-    let is_unknown = |column: &str| match row.unpaired() {
-        Some(Leg::Inside) => true,
-        Some(Leg::Outside) => OF_PATHS.contains(&column) || OF_TRAFFIC.contains(&column),
-        None => {
-            (row.has_half_known_paths() && OF_PATHS.contains(&column))
-                || (is_uneven && column == "lost_between_taps")
-        }
-    };
-    for (_, value) in cells.iter_mut().filter(|(column, value)| {
-        is_unknown(column) && matches!(value, Value::Number(_) | Value::Decimal(_)) && *column != "asn"
-    }) {
-        *value = Value::Null;
-    }
-}
-
 impl View<'_> {
+    /// Makes null those of a row's figures that come from legs which it lacks.
+    pub fn forget_unpaired(self, cells: &mut Cells, row: &Aggregate) {
+        let lacks_paths = row.has_half_known_paths() || self.has_unplaced_subscribers();
+        if row.legs.is_none() && !lacks_paths {
+            return;
+        }
+        // Loss between taps is a difference of two legs' sums, and a gap seldom leaves out both.
+        let size = |sums: &TrafficSums, column| sums.signed_sum(column).map_or(0, |sum| sum.0.unsigned_abs());
+        let left_out = size(&row.left_out_traffic, "lost_between_taps")
+            .max(size(&row.left_out_traffic, "lost_after_tap"));
+        let is_uneven = row.legs.is_some() && is_much(left_out, size(&row.traffic, "lost_between_taps"));
+        let is_unknown = |column: &str| match row.unpaired() {
+            Some(Leg::Inside) => !(column.contains("rtt_") || ["asn", "partial"].contains(&column)),
+            Some(Leg::Outside) => OF_PATHS.contains(&column) || OF_TRAFFIC.contains(&column),
+            None => {
+                (lacks_paths && OF_PATHS.contains(&column)) || (is_uneven && column == "lost_between_taps")
+            }
+        };
+        let figures =
+            cells.iter_mut().filter(|(_, value)| matches!(value, Value::Number(_) | Value::Decimal(_)));
+        figures.filter(|(column, _)| is_unknown(column)).for_each(|(_, value)| *value = Value::Null);
+    }
+
+    /// Whether its rows are groups that may have inside legs which were not known for such, and so pass for symmetric.
+    fn has_unplaced_subscribers(self) -> bool {
+        self.scope == Scope::Group
+            && self.nats.links.iter().any(|link| link.doubt == Some(NatDoubt::Lacks(Leg::Inside)))
+    }
+
     /// The columns that end a row of a link or a group. The row begins with what it stands for, or the query says that.
     pub fn nat_cells(self, row: &Cells) -> Cells {
         let own = |column| match row.iter().find(|(name, _)| *name == column) {
@@ -149,7 +153,9 @@ impl View<'_> {
             By::Server => servers.collect(),
             _ => self.aggregates().map(|(_, row)| row).collect(),
         });
-        let lacking = BTreeSet::from_iter(rows.iter().filter_map(|row| row.unpaired()));
+        let unplaced =
+            (self.kind == ReportKind::Asymmetry && self.has_unplaced_subscribers()).then_some(Leg::Inside);
+        let lacking = BTreeSet::from_iter(rows.iter().filter_map(|row| row.unpaired()).chain(unplaced));
         let mut unexplained = lacking.clone();
         for NatLink { nat, doubt, ends, .. } in &self.nats.links {
             let is_shown = is_of_links

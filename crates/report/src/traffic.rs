@@ -17,7 +17,7 @@ use crate::measures::{
     measures,
 };
 use crate::missing::MissingTaps;
-use crate::nats::{Nats, forget_unpaired};
+use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
 use crate::report::{has_traffic, look_back};
 use crate::text::Value;
@@ -212,7 +212,7 @@ impl FinishedMinute {
                 cells.extend(measures(kind, &established, has_retired));
             }
         }
-        forget_unpaired(&mut cells, all);
+        view.forget_unpaired(&mut cells, all);
         let is_whole =
             view.hidden(key) == Hidden::Nothing && !leaves_out_much(all) && all.unpaired().is_none();
         TrafficRow::new(labels, cells, is_whole, self)

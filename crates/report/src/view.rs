@@ -11,7 +11,7 @@ use crate::measures::{
     Cells, Hidden, failed_handshakes, later_measures, measures, mirror_loss, percentiles, weight,
 };
 use crate::missing::MissingTaps;
-use crate::nats::{Nats, forget_unpaired};
+use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
 use crate::text::Value;
 use crate::{By, Query, ReportKind, clock_offsets};
@@ -113,7 +113,7 @@ impl<'a> View<'a> {
                 true => percentiles(self.summary.tables.round_trips(self.scope, key), aggregate),
                 false => Vec::new(),
             };
-        forget_unpaired(&mut cells, aggregate);
+        self.forget_unpaired(&mut cells, aggregate);
         cells
     }
 
@@ -143,7 +143,7 @@ impl<'a> View<'a> {
             self.missing.has_retired(),
             self.hidden_or_paused((first, second)),
         ));
-        forget_unpaired(&mut cells, aggregate);
+        self.forget_unpaired(&mut cells, aggregate);
         cells
     }
 

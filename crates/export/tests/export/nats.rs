@@ -7,6 +7,27 @@ use crosstap_record::{Nat, Record, RecordBatch, TrackerOutput};
 use crosstap_testkit::RecordMaker;
 
 #[test]
+fn any_tap_stands_in_for_inside_taps_that_are_all_absent_unless_two_nats_could_be_meant() {
+    let nat = |inside: &str| Nat {
+        inside: vec![inside.parse().unwrap()],
+        inside_taps: vec!["absent".into()],
+        ..Nat::default()
+    };
+    let record = Record {
+        client: ([10, 0, 0, 1], 40_000).into(),
+        server: ([192, 0, 2, 1], 443).into(),
+        ..RecordMaker::new(1, 1).next().unwrap()
+    };
+    for (other, is_leg) in [("100.64.0.0/10", true), ("10.0.0.0/16", false)] {
+        let groups = PrefixGroups::default().with_nats(Nats::new(vec![nat("10.0.0.0/8"), nat(other)]));
+        assert_eq!(
+            Labels::new(vec![("access".into(), String::new())], groups).leg_of(&record).is_some(),
+            is_leg
+        );
+    }
+}
+
+#[test]
 fn a_record_is_exported_as_the_leg_that_its_addresses_and_taps_make_it() {
     let nat = |name: &str, pool: &str| Nat {
         name: name.into(),

@@ -285,6 +285,27 @@ async fn without_inside_legs_no_connection_is_said_to_be_absent() {
 }
 
 #[tokio::test]
+async fn subscribers_that_pass_no_declared_tap_give_their_group_no_path_and_the_total_its_round_trips() {
+    let fixture = sink_of(100, |number, [inside, _]| {
+        if number >= 50 {
+            (inside.c2s.taps, inside.s2c.taps) = ([PEER][..].into(), [PEER][..].into());
+        }
+        BOTH
+    })
+    .await;
+    let group = "--by total --group odd";
+    assert_eq!(
+        ask(&fixture, ReportKind::Asymmetry, group, "connections asymmetric_pct").await,
+        json!([[50, null]])
+    );
+    assert!(notes(&fixture, ReportKind::Asymmetry, group).await.contains("no inside leg"));
+    assert_eq!(
+        ask(&fixture, ReportKind::Rtt, "--by total", "connections rtt_base_us").await,
+        json!([[null, 9000]])
+    );
+}
+
+#[tokio::test]
 async fn a_gap_on_one_side_is_not_charged_to_the_nat() {
     let fixture = sink_of(100, |number, [inside, _]| {
         if number < 9 {

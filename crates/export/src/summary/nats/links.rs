@@ -64,18 +64,18 @@ impl Summary {
     fn links_of(&self, nat: NameId, sums: &NatSums) -> [NatLink; 2] {
         let rows = self.tables.nat_taps.rows().iter().filter(|((own, _), _)| *own == nat);
         let taps = Vec::from_iter(rows.map(|((_, tap), role)| (*tap, role)));
-        let ends = [Leg::Inside, Leg::Outside].map(|leg| nearest(&taps, leg));
-        let names = ends.each_ref().map(|taps| {
-            let mut names = Vec::from_iter(taps.iter().filter_map(|&tap| self.names.get(tap)));
-            names.sort_unstable();
-            names.join("+")
-        });
         let is_missing = |tap| {
             self.tables
                 .absences
                 .get((tap, NO_NAME))
                 .is_some_and(|own| own.missing_seconds != 0 || own.is_late)
         };
+        let ends = [Leg::Inside, Leg::Outside].map(|leg| nearest(&taps, leg, is_missing));
+        let names = ends.each_ref().map(|taps| {
+            let mut names = Vec::from_iter(taps.iter().filter_map(|&tap| self.names.get(tap)));
+            names.sort_unstable();
+            names.join("+")
+        });
         let declared = taps.iter().filter(|(_, role)| role.is_declared.contains(&true)).map(|(tap, _)| tap);
         let lacks_tap = declared.chain(ends.iter().flatten()).any(|&tap| is_missing(tap));
         let mirrors = ends.iter().flatten().filter_map(|&tap| self.tables.missed_bytes.get((tap, NO_NAME)));
@@ -102,7 +102,7 @@ impl Summary {
             let known = |entered: i64, left: i64, missed: f64| {
                 let (lost, doubted) =
                     (entered.saturating_sub(left), (entered.max(left) as f64 * missed).round() as u64);
-                let is_sound = lacking.is_none() && unseen < MOST_UNSEEN;
+                let is_sound = lacking.is_none() && unseen < MOST_UNSEEN && (lost >= 0 || missed == 0.0);
                 (is_sound && !is_much(doubted, lost.max(0).cast_unsigned())).then_some(lost)
             };
             let [entered, left] = [up, down].map(|own| own.repeats.0.saturating_sub(own.syn_repeats.0));
@@ -139,13 +139,15 @@ fn ratio(part: u64, whole: u64) -> f64 {
     part as f64 / whole.max(1) as f64
 }
 
-/// The taps that the traffic shows to be nearest to the NAT on one side, or else the declared ones.
-fn nearest(taps: &[(NameId, &NatTap)], leg: Leg) -> Vec<NameId> {
+/// The taps that the traffic shows to be nearest to the NAT on one side, or else the declared ones. Those also keep their
+/// place while one of them is missing, so that a gap does not rename the link.
+fn nearest(taps: &[(NameId, &NatTap)], leg: Leg, is_missing: impl Fn(NameId) -> bool) -> Vec<NameId> {
     let packets = |role: &NatTap| role.nearest[leg as usize].get();
     let most = taps.iter().map(|(_, role)| packets(role)).max().unwrap_or(0);
-    let is_end = |role: &NatTap| match most {
-        0 => role.is_declared[leg as usize],
-        _ => packets(role) > most / NEAREST_SHARE,
+    let has_gap = taps.iter().any(|&(tap, role)| role.is_declared[leg as usize] && is_missing(tap));
+    let is_end = |role: &NatTap| match most == 0 || has_gap {
+        true => role.is_declared[leg as usize],
+        false => packets(role) > most / NEAREST_SHARE,
     };
     taps.iter().filter(|(_, role)| is_end(role)).map(|(tap, _)| *tap).collect()
 }
