@@ -175,6 +175,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Figures in summaries](figures-in-summaries.md) | Store drops, segments and abandoned minutes, where reports derived them. |
 | [Reports that say less](reports-that-say-less.md) | Where a report cannot know a figure, it gives wider bounds or a note. |
 | [One row for a connection](one-row-for-a-connection.md) | How `records` and the views join a connection's pieces. |
+| [Counting through a NAT](nat.md) | Each figure from one leg, the NAT's loss from repeats, and a paired sample. |
 | [Joining a NAT's legs](joining-legs.md) | Both ISNs and no rival, found by a second search. The pool always has pseudonyms. |
 | [The console's search](console-search.md) | Join on the server, and search by what reports count; fall back to records when that takes too long. |
 | [Showing the packets](showing-the-packets.md) | Agents park a link at every node, and the window scale lies in a SYN's unused field. |

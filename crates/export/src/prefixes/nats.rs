@@ -14,7 +14,12 @@ pub struct Nats {
     /// A pool belongs to one NAT. Private ranges may be used again, so each NAT has its own `sides`.
     pools: AddressMap,
     sides: Vec<AddressMap>,
+    /// A bit for each block of IPv4 addresses that any of those maps knows. Most addresses are so spared a search.
+    known_blocks: Vec<u64>,
 }
+
+/// Such a block is a /12.
+const BLOCK_SHIFT: u32 = 20;
 
 /// What an address is to one NAT.
 const SUBSCRIBER: u32 = 0;
@@ -37,7 +42,15 @@ impl Nats {
                 untranslated.chain(each(&nat.inside, SUBSCRIBER)).chain(each(nat64.as_slice(), EMBEDDED)),
             )
         });
-        Nats { pools, sides: sides.collect(), declared }
+        let mut known_blocks = vec![0; (1 << (u32::BITS - BLOCK_SHIFT)) / 64];
+        for prefix in declared.iter().flat_map(|nat| [&nat.inside, &nat.pool, &nat.bypass]).flatten() {
+            if let IpNet::V4(prefix) = prefix {
+                let [first, last] =
+                    [prefix.network(), prefix.broadcast()].map(|end| end.to_bits() >> BLOCK_SHIFT);
+                (first..=last).for_each(|block| known_blocks[block as usize / 64] |= 1 << (block % 64));
+            }
+        }
+        Nats { pools, sides: sides.collect(), known_blocks, declared }
     }
 
     #[inline]
@@ -48,9 +61,16 @@ impl Nats {
     /// `ends` are the client and the server. `seen_inside` yields the NATs whose inside taps saw the connection.
     #[inline]
     pub(crate) fn leg(&self, ends: [IpAddr; 2], seen_inside: impl Iterator<Item = NatId>) -> Option<NatLeg> {
+        let may_be_known = ends.map(|end| self.may_know(end));
+        if may_be_known == [false; 2] {
+            return None;
+        }
+        let look_up = |map: &AddressMap, end: End| {
+            if may_be_known[end as usize] { map.get(ends[end as usize]) } else { None }
+        };
         for nat in seen_inside {
             let sides = &self.sides[usize::from(nat)];
-            let (end, far) = match (sides.get(ends[0]), sides.get(ends[1])) {
+            let (end, far) = match (look_up(sides, End::Client), look_up(sides, End::Server)) {
                 (Some(SUBSCRIBER), None | Some(EMBEDDED)) => (End::Client, ends[1]),
                 (None | Some(EMBEDDED), Some(SUBSCRIBER)) => (End::Server, ends[0]),
                 (Some(SUBSCRIBER), Some(_)) | (Some(_), Some(SUBSCRIBER)) => return None,
@@ -60,10 +80,16 @@ impl Nats {
                 return Some(NatLeg { nat, leg: Leg::Inside, end });
             }
         }
-        let outside = |end: End| {
-            Some(NatLeg { nat: self.pools.get(ends[end as usize])? as NatId, leg: Leg::Outside, end })
-        };
+        let outside =
+            |end: End| Some(NatLeg { nat: look_up(&self.pools, end)? as NatId, leg: Leg::Outside, end });
         outside(End::Client).or_else(|| outside(End::Server))
+    }
+
+    #[inline(always)]
+    fn may_know(&self, address: IpAddr) -> bool {
+        let IpAddr::V4(address) = address else { return true };
+        let block = address.to_bits() >> BLOCK_SHIFT;
+        self.known_blocks.get(block as usize / 64).is_some_and(|bits| bits >> (block % 64) & 1 == 1)
     }
 
     /// Whether a subscriber's traffic with this IPv6 address leaves by the pool.
