@@ -48,7 +48,17 @@ The false loss that a black hole outside charged the NAT in 0.8.0 had gone with 
 | With a mirror that drops 0.1% at one of the NAT's taps, in four layouts | 129 | 125 to 132 |
 | With one that drops 1% | 129 | null |
 
-COSTS
+A worker's instructions, by callgrind, in the replay of `.ci/count-instructions.py`:
+
+| Traffic | Change | Instructions |
+|---|---|--:|
+| No NAT | The columns, the legs' tables and the search for undeclared NATs | +0.15% |
+| | Merging rows with vectors, and finding a tap's row without a hash | −0.23% |
+| `nat=50%`, 14 NATs | Declaring them, at first | +2.84% |
+| | With a bitmap of /12s before the search for an address | +2.50% |
+| | With the two gains above, which help the undeclared run more | +2.55% |
+
+A tap's instructions do not depend on a declaration. Most of the rest is that a leg is added twice: whole to its taps' rows, and as a share to the others.
 
 ## Finding an undeclared NAT
 

@@ -37,7 +37,7 @@ pub struct Common {
 }
 
 impl Common {
-    #[inline]
+    #[inline(always)]
     pub fn record(&self, row: &Bare) -> Record {
         Record { nat: self.nat, ..row.record(self.missing_taps.clone()) }
     }

@@ -102,6 +102,7 @@ impl Established {
 }
 
 impl Merge for Established {
+    #[inline(always)]
     fn merge(&mut self, other: &Established) {
         self.paths.iter_mut().zip(&other.paths).for_each(|(own, other)| own.merge(other));
         self.undetermined_one_way.merge(&other.undetermined_one_way);

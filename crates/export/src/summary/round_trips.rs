@@ -30,7 +30,7 @@ pub(super) struct Timed {
 }
 
 impl Timed {
-    #[inline]
+    #[inline(always)]
     pub fn of(booking: &Booking) -> Option<Timed> {
         if booking.is_attempt || booking.scope == Some(PartialScope::OwnTaps) {
             return None;
@@ -48,7 +48,7 @@ impl RoundTrips {
     /// What the histograms take if each spans 200 µs to 200 ms, with room to grow.
     pub(super) const USUAL_HEAP_BYTES: usize = 3000;
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn add(&mut self, timed: &Timed) {
         timed.end_to_end.into_iter().for_each(|bucket| self.end_to_end.add(bucket, 1));
         for (side, bucket) in [(&mut self.client, timed.client), (&mut self.server, timed.server)] {

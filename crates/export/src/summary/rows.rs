@@ -3,6 +3,7 @@
 use crosstap_packet::prefetch_bytes;
 use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path, RttTerms, Traffic};
 use crosstap_timing::{CaptureTime, Micros};
+use fearless_simd::{Level, dispatch};
 use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -242,6 +243,14 @@ impl Aggregate {
 
 impl Merge for Aggregate {
     fn merge(&mut self, other: &Aggregate) {
+        // The sums saturate, which the oldest x86-64 cannot do in vectors.
+        dispatch!(Level::new(), _ => self.add_sums(other));
+    }
+}
+
+impl Aggregate {
+    #[inline(always)]
+    fn add_sums(&mut self, other: &Aggregate) {
         self.handshakes.iter_mut().zip(&other.handshakes).for_each(|(own, other)| own.merge(other));
         self.paths.iter_mut().zip(&other.paths).for_each(|(own, other)| own.merge(other));
         self.undetermined.merge(&other.undetermined);
@@ -277,6 +286,7 @@ impl Undetermined {
 }
 
 impl Merge for Undetermined {
+    #[inline(always)]
     fn merge(&mut self, other: &Undetermined) {
         self.unanswered.merge(&other.unanswered);
         self.half_open.merge(&other.half_open);
@@ -375,6 +385,7 @@ impl TrafficSums {
 }
 
 impl Merge for TrafficSums {
+    #[inline(always)]
     fn merge(&mut self, other: &TrafficSums) {
         self.add(&Traffic {
             counts: other.sums,

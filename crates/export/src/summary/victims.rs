@@ -66,7 +66,7 @@ impl Victims {
     }
 
     /// Adds the booking once for each of `servers`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn add(&mut self, booking: &Booking, servers: impl IntoIterator<Item = IpAddr>) {
         let fails =
             |opening: Option<Opening>| i64::from(opening.is_some_and(|own| own.handshake.is_attempt()));
