@@ -22,10 +22,11 @@ And a record could not show its evidence: of eight staged complaints, one could 
 A file's note has what its slices lack: each shard's gaps and committed position, tunnels, lost directions, the clock's moves, the cluster, and whether the clock was only a guess.
 An agent that starts in an outage cannot check its clock. The next one checks it afterwards, by when each says that the host was booted.
 
-The simulator showed two faults in the first design:
+The simulator showed three faults in the first designs:
 
 - A successor's first step is partial, and its predecessor's file of that step is whole. Taking only the time before the successor's start lost those packets.
 - Two plain agents that both start in an outage can each be welcomed in turn. So a file that one cannot send must stay until the cluster is past it.
+- A disk hung for 20 s and came back before its files were listed. The tap had begun to skip time by then, so it passed the inherited batches as quiet, and later called them counted. That was in 2 of 560 seeds.
 
 ## Keeping
 

@@ -162,6 +162,12 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             }
         }
     }
+    // An agent may have sent what it found on the disk, and lost the tap before the answer.
+    for agent in &world.agents {
+        for &(step, shard) in &agent.unacked {
+            slices.entry((agent.tap, step, shard)).and_modify(|(_, _, may)| *may = true);
+        }
+    }
     for id in world.slices_that_disks_must_deliver() {
         slices.entry(id).and_modify(|(_, must, _)| *must = true);
     }

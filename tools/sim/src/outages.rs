@@ -184,9 +184,27 @@ fn the_promises_hold_through_outages_with_kills_and_faults_of_a_taps_disk() {
 }
 
 #[test]
+fn a_disk_that_ends_a_long_hang_just_after_the_nodes_return_has_nothing_called_counted_that_was_skipped() {
+    [415, 525].into_iter().for_each(play_seed);
+}
+
+#[test]
+fn an_agent_that_takes_its_tap_back_finds_its_files_delivered_by_the_other() {
+    play_seed(54);
+}
+
+#[test]
 #[ignore = "takes some minutes"]
 fn the_promises_hold_through_many_more_outages() {
-    let failed =
-        Vec::from_iter((40..600).filter(|&seed| std::panic::catch_unwind(|| play_seed(seed)).is_err()));
+    let seeds = Vec::from_iter(40..1540);
+    let failing = |seeds: &[u64]| {
+        Vec::from_iter(
+            seeds.iter().copied().filter(|&seed| std::panic::catch_unwind(|| play_seed(seed)).is_err()),
+        )
+    };
+    let failed = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(seeds.chunks(250).map(|seeds| scope.spawn(|| failing(seeds))));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
     assert!(failed.is_empty(), "{failed:?}");
 }

@@ -125,6 +125,7 @@ impl ShardQueue {
 
     /// Earlier agents have captured the time before `until`, and all packets of the part that is `sound`.
     pub fn inherit(&mut self, until: CaptureTime, sound: &Spans, earlier_gaps: &Spans) {
+        assert_eq!(self.ever_sent.max(self.skips_until), CaptureTime::ZERO, "it has passed inherited time");
         let own = std::mem::take(&mut self.earlier_gaps);
         earlier_gaps.iter().for_each(|gap| self.add_earlier_gap(gap));
         (self.inherited_until, self.inherited_gaps) = (until, Spans::before(until));

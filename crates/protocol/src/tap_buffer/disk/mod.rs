@@ -222,7 +222,8 @@ impl TapBuffer {
     /// Call it once the batch's gaps are noted, and before its slices are queued.
     pub(super) fn note_for_disk(&mut self, batch: &Batch, now: SteadyTime) {
         self.review_inheritance(now);
-        if self.disk.running.is_some() && now >= self.disk.began_at + HUNG_AFTER {
+        let hangs = self.disk.running.is_some() && now >= self.disk.began_at + HUNG_AFTER;
+        if hangs && !self.disk.awaits_inheritance() {
             self.queues.iter_mut().filter(|queue| queue.route.is_some()).for_each(ShardQueue::skip_away);
         }
         let (DiskUse { waits, keeps }, disk) = (self.disk.usage, &mut self.disk);
