@@ -153,7 +153,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Commits in flight](commits-in-flight.md) | A node has up to four commits under way at once. |
 | [Capacity](capacity.md) | Place shards by how busy each node is. Any thread takes any shard. |
 | [A flat profile](flat-profile.md) | Some twenty attempts at a node's processor time, and why the target is missed. |
-| [A worker's instructions](a-workers-instructions.md) | What each change took off a worker after 0.8.0, and why its code waits for instructions, not for data. |
+| [A worker's instructions](a-workers-instructions.md) | What each change took off a worker and `demo` after 0.8.0, and why a third off is missed. |
 | [Whole pieces of work](whole-pieces-of-work.md) | Page faults, huge pages, a smaller cache and profile-guided builds in `bench`, and why none was kept. |
 | [The cost of a connection](short-connections.md) | Profiles of short connections and lone SYNs, six small gains, and why the targets are missed. |
 | [Short connections, again](short-connections-again.md) | Addresses in vectors, and bookings summed by route. Code in huge pages gained nothing. |
