@@ -1,6 +1,6 @@
 //! What a tap remembers of its connections, to tell darkness from quiet.
 
-use crosstap_packet::{Flags, Flow, Parsed, Row};
+use crosstap_packet::{Flags, Flow, Parsed, Row, Segment, Side};
 use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
@@ -36,7 +36,9 @@ impl Activity {
         self.note(place, kind.into(), time.as_micros() << 1 | u64::from(closes));
         self.both_ways.advance(time);
         let hash = direction_hash(packet);
-        self.both_ways.note(place, hash, || (*packet, time));
+        self.both_ways.note(place, hash, || {
+            (&packet.flow, Segment { time, ..packet.row.segment(&packet.extra, time, Side::Low) })
+        });
         if self.resumption.advance(time..=time) {
             self.resumption.note(hash, packet);
         }
@@ -105,7 +107,7 @@ fn time_of(note: u64) -> CaptureTime {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_packet::{Packet, Segment, vector_levels};
+    use crosstap_packet::{Packet, vector_levels};
     use fearless_simd::dispatch;
 
     use super::*;

@@ -9,12 +9,12 @@
 
 use std::ops::Range;
 
-use crosstap_packet::Parsed;
+use crosstap_packet::{Flow, Segment};
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::CONNECTIONS;
-use crate::step::direction_hash;
+use crate::step::flow_hash;
 
 /// A second counts if so many connections show something in it.
 const FEW: u32 = 5;
@@ -77,6 +77,11 @@ struct Usual {
     percent: u32,
 }
 
+#[inline(never)]
+fn reply_hash(flow: &Flow) -> u32 {
+    flow_hash(&flow.reversed())
+}
+
 impl Default for BothWays {
     fn default() -> BothWays {
         BothWays {
@@ -104,24 +109,23 @@ impl BothWays {
 
     /// Takes a packet by its connection's place and its direction's hash. Few need more than that.
     #[inline(always)]
-    pub fn note(&mut self, place: u8, hash: u32, packet: impl FnOnce() -> (Parsed, CaptureTime)) {
+    pub fn note<'a>(&mut self, place: u8, hash: u32, packet: impl FnOnce() -> (&'a Flow, Segment)) {
         let [own, reply] = self.awaited[usize::from(place)];
         if (hash == own) | (hash == reply) | (reply == 0) {
             std::hint::cold_path();
             if hash != 0 {
-                self.follow(place.into(), hash, packet());
+                let (flow, Segment { time, ack, seq, len, .. }) = packet();
+                let position = Position { time, ack, end: seq.wrapping_add(len), later_bursts: 0 };
+                self.follow(place.into(), hash, flow, position);
             }
         }
     }
 
-    #[inline(never)]
-    fn follow(&mut self, place: usize, hash: u32, (packet, time): (Parsed, CaptureTime)) {
-        let position =
-            Position { time, ack: packet.identity().ack, end: packet.identity().end, later_bursts: 0 };
+    #[inline(always)]
+    fn follow(&mut self, place: usize, hash: u32, flow: &Flow, position @ Position { time, .. }: Position) {
         match self.awaited[place] {
             [_, 0] => {
-                let reply = direction_hash(&Parsed { flow: packet.flow.reversed(), ..packet });
-                (self.awaited[place], self.positions[place]) = ([hash, reply], position);
+                (self.awaited[place], self.positions[place]) = ([hash, reply_hash(flow)], position);
             }
             [own, reply] if hash == reply && reply != DONE => {
                 self.answered += 1;

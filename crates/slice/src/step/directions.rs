@@ -66,12 +66,16 @@ impl DirectionLine {
 /// the cache alone.
 #[inline(always)]
 pub fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
+    std::hint::select_unpredictable(row.flags().any(Flags::SYN | Flags::RST), 0, flow_hash(flow))
+}
+
+#[inline(always)]
+pub fn flow_hash(flow: &Flow) -> u32 {
     const ODD: u128 = 0x9e37_79b9_7f4a_7c15;
     // It leaves out IPv6's prefixes, since flows that differ in nothing else are rare.
     let pair = |at: usize| u64::from(flow.addresses[at]) | u64::from(flow.addresses[at + 1]) << 32;
     let product = u128::from(pair(2).wrapping_add(flow.ports) ^ pair(6)) * ODD;
-    let hash = product as u64 ^ (product >> 64) as u64;
-    std::hint::select_unpredictable(row.flags().any(Flags::SYN | Flags::RST), 0, hash as u32)
+    (product as u64 ^ (product >> 64) as u64) as u32
 }
 
 /// The packets whose hash is not zero.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crosstap_packet::{Extra, Flow, Parsed, Row};
+use crosstap_packet::{Extra, Flow, Parsed, Row, Segment, Side};
+use crosstap_timing::CaptureTime;
 
 use super::columns::RowContents;
 use super::group::Each;
@@ -12,13 +13,18 @@ pub trait GroupPackets {
     fn flow(&self, at: usize) -> &Flow;
     /// There may be more than the group has.
     fn rows(&self) -> impl Iterator<Item = &Row>;
+    fn row(&self, at: usize) -> &Row;
     fn extra(&self, at: usize) -> &Extra;
     fn form(&self) -> GroupSource<'_>;
 
+    #[inline(always)]
+    fn segment(&self, at: usize, time: CaptureTime) -> Segment {
+        Segment { time, ..self.row(at).segment(self.extra(at), time, Side::Low) }
+    }
+
     #[cold]
     fn packet(&self, at: usize) -> Parsed {
-        let row = *self.rows().nth(at).expect("the group has that many");
-        Parsed { row, flow: *self.flow(at), extra: *self.extra(at) }
+        Parsed { row: *self.row(at), flow: *self.flow(at), extra: *self.extra(at) }
     }
 }
 
@@ -54,6 +60,11 @@ impl GroupPackets for Each<Parsed> {
     }
 
     #[inline(always)]
+    fn row(&self, at: usize) -> &Row {
+        &self[at].row
+    }
+
+    #[inline(always)]
     fn extra(&self, at: usize) -> &Extra {
         &self[at].extra
     }
@@ -73,6 +84,11 @@ impl GroupPackets for LentGroup<'_> {
     #[inline(always)]
     fn rows(&self) -> impl Iterator<Item = &Row> {
         self.contents.rows[self.first..].iter()
+    }
+
+    #[inline(always)]
+    fn row(&self, at: usize) -> &Row {
+        &self.contents.rows[self.first + at]
     }
 
     #[inline(always)]

@@ -83,9 +83,12 @@ impl GroupSurvey {
             |at| {
                 let place = group.routes[at].connection as u8;
                 activity.note(place, self.kinds[at], self.notes[at]);
-                activity
-                    .both_ways
-                    .note(place, group.hashes[at], || (packets.packet(at), time(&self.notes, at)));
+                activity.both_ways.note(
+                    place,
+                    group.hashes[at],
+                    #[inline(always)]
+                    || (packets.flow(at), packets.segment(at, time(&self.notes, at))),
+                );
             },
         );
     }
