@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-EXPECTED = {"tap": 475, "worker": 709}
+EXPECTED = {"tap": 464, "worker": 709}
 TOLERANCE = 1.03
 REPLAY = "load full,scale=0.0002,taps=14,duration=30s --shards 2 --step 2s --warm-up 0s --threads 1 --export"
 
