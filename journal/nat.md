@@ -28,7 +28,8 @@ The first costs nothing for a packet and adds no connection state, so every prom
   connections, and the bytes that left the NAT less those that entered. Undeclared bypass traffic, which gave the prototype a loss of −84, is null.
 - **A row cannot fall back to one leg.** That would keep both legs whole in every server's row, which makes a worker's table of servers several times larger. Not tried.
 - **The link is named by the traffic.** A passage says which tap is nearest, so a declaration with far taps still gives `nat-out>nat-in`.
-  A first version renamed the link during a gap of `nat-out`, and left the old name with only the untranslated traffic.
+  A first version renamed the link during a gap of `nat-out`, and left the old name with only the untranslated traffic. It also dropped an idle tap from the name, so
+  that a quiet minute's loss became the worst minute of another link. Declared taps now stay unless they are shown to be farther.
 - **An inside leg needs an inside tap.** That tells reused private ranges apart, and spares declaring caches that are reached before the tap.
   A wrong guess: that a lacking inside leg always shows in the row it harms. Its group passed for 0% asymmetric, so all groups' paths are now null then.
 - **A third column.** `nat_end` says which end is rewritten, so that no reader needs the declarations.

@@ -43,6 +43,7 @@ async function allLinks(question) {
       ["#Lost in it", (row) => exact(row.worst_minute_lost)],
       ["#Delay", (row) => millis(row.delay_mean_us)],
       ["#Round trip", (row) => millis(row.rtt_mean_us)],
+      ...(rows.some((row) => row.nat) ? [["NAT", (row) => row.nat], ["#Dropped SYNs", (row) => row.nat && exact(row.dropped_syns)]] : []),
     ], rows.slice(0, LINKS_LISTED), "No packet was seen to cross two taps, in this range and with these filters."))];
 }
 
@@ -59,6 +60,7 @@ async function oneLink(question, showEarly) {
     html("div", { class: "tiles" },
       tile("Loss", lossRate(link), `${exact(link.lost_between_taps)} of ${compact(link.segments)} segments`),
       isDead(link) ? tile("Dead since", link.dead_since.slice(11, 19), `${plain(link.dead_since, 10)} UTC`, "bad") : null,
+      link.nat ? tile("Dropped SYNs", exact(link.dropped_syns), `in NAT ${link.nat}, where ${percent(link.paired_pct)} of the legs pair`) : null,
       tile("Worst minute", worstMinute(link) ?? "–", link.worst_minute ? `UTC, with ${exact(link.worst_minute_lost)} lost` : "no loss was seen"),
       tile("Delay", millis(link.delay_mean_us), `${millis(link.delay_min_us)} to ${millis(link.delay_max_us)}`),
       tile("Round trip", millis(link.rtt_mean_us), "end to end, of what crossed it")),

@@ -52,13 +52,15 @@ impl LegTables {
 
     pub fn book_links(&mut self, booking: &LinkBooking, NatLeg { leg, end, .. }: NatLeg) {
         let enters = end as usize ^ usize::from(leg == Leg::Outside);
-        let last =
-            booking.passages[enters].iter().rfind(|own| own.packets > 0).map(|own| (own.down, own.packets));
-        let first =
-            booking.passages[1 - enters].iter().find(|own| own.packets > 0).map(|own| (own.up, own.packets));
-        last.into_iter()
-            .chain(first)
-            .for_each(|(tap, packets)| self.add_nearest(tap, leg, packets.cast_signed()));
+        for (at, passages) in booking.passages.iter().enumerate() {
+            // A tap between two links has as many packets for it as against it, so those against weigh double.
+            for passage in passages {
+                let [near, far] =
+                    if at == enters { [passage.down, passage.up] } else { [passage.up, passage.down] };
+                self.add_nearest(near, leg, passage.packets.cast_signed());
+                self.add_nearest(far, leg, -2 * passage.packets.cast_signed());
+            }
+        }
     }
 
     fn add_nearest(&mut self, tap: TapId, leg: Leg, packets: i64) {

@@ -61,6 +61,10 @@ fn legs(number: u32) -> [Record; 2] {
 }
 
 fn exporter() -> Exporter {
+    exporter_with(&["out"])
+}
+
+fn exporter_with(outside_taps: &[&str]) -> Exporter {
     let prefixes = |list: &[&str]| list.iter().map(|own| own.parse().unwrap()).collect();
     let nat = Nat {
         name: "cgn".into(),
@@ -68,7 +72,7 @@ fn exporter() -> Exporter {
         pool: prefixes(&["203.0.113.0/24"]),
         nat64: "64:ff9b::/96".parse().ok(),
         inside_taps: vec!["in".into()],
-        outside_taps: vec!["out".into()],
+        outside_taps: outside_taps.iter().map(|&tap| tap.into()).collect(),
         ..Nat::default()
     };
     let groups = PrefixGroups::parse("100.64.0.0/24 even\n100.64.1.0/24 odd\n192.0.2.0/24 servers").unwrap();
@@ -344,6 +348,23 @@ async fn rewritten_sequence_numbers_leave_totals_and_loss_and_make_groups_paths_
         json!([[50, null, null]])
     );
     assert!(notes(&fixture, ReportKind::Asymmetry, group).await.contains("rewrites"));
+}
+
+#[tokio::test]
+async fn a_declared_tap_ends_the_link_while_it_is_idle_but_not_once_another_is_shown_to_be_nearer() {
+    for (is_in_series, end) in [(false, "out+peer"), (true, "out")] {
+        let (fixture, mut exporter) = (Fixture::empty(), exporter_with(&["out", "peer"]));
+        let [inside, record] = &legs(1);
+        [inside, record].into_iter().for_each(|leg| exporter.book(&Booking::of(leg)));
+        let passage = is_in_series.then_some(Passage { packets: 100, ..Passage::between(PEER, OUTSIDE) });
+        let passages = [Default::default(), passage.into_iter().collect()];
+        exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
+        fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+        assert_eq!(
+            ask(&fixture, ReportKind::Links, "--limit 1", "upstream_tap lost_between_taps").await,
+            json!([[end, 2]])
+        );
+    }
 }
 
 #[tokio::test]

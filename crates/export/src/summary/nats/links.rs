@@ -12,7 +12,7 @@ use super::{INBOUND, NatSums, NatTap, OUTBOUND, Unpaired};
 use crate::summary::{Count, NO_NAME, NameId, Summary, is_much};
 
 /// A tap that is nearest for under this fraction of another's packets has only seen what died on its way to the NAT.
-const NEAREST_SHARE: u64 = 20;
+const NEAREST_SHARE: i64 = 20;
 
 /// What is left of more than this says nothing of the whole.
 const MOST_UNSEEN: f64 = 0.1;
@@ -139,15 +139,16 @@ fn ratio(part: u64, whole: u64) -> f64 {
     part as f64 / whole.max(1) as f64
 }
 
-/// The taps that the traffic shows to be nearest to the NAT on one side, or else the declared ones. Those also keep their
-/// place while one of them is missing, so that a gap does not rename the link.
+/// The taps that end a NAT's link on one side: the declared ones, unless the traffic shows others to be nearer. A tap that
+/// is idle or missing keeps its place, so that the link keeps its name.
 fn nearest(taps: &[(NameId, &NatTap)], leg: Leg, is_missing: impl Fn(NameId) -> bool) -> Vec<NameId> {
-    let packets = |role: &NatTap| role.nearest[leg as usize].get();
-    let most = taps.iter().map(|(_, role)| packets(role)).max().unwrap_or(0);
-    let has_gap = taps.iter().any(|&(tap, role)| role.is_declared[leg as usize] && is_missing(tap));
-    let is_end = |role: &NatTap| match most == 0 || has_gap {
-        true => role.is_declared[leg as usize],
-        false => packets(role) > most / NEAREST_SHARE,
+    let (weight, is_declared) =
+        (|role: &NatTap| role.nearest[leg as usize].0, |role: &NatTap| role.is_declared[leg as usize]);
+    let most = taps.iter().map(|(_, role)| weight(role)).max().unwrap_or(0);
+    let trusts_traffic = most > 0 && !taps.iter().any(|&(tap, role)| is_declared(role) && is_missing(tap));
+    let is_end = |role: &NatTap| match is_declared(role) {
+        true => !trusts_traffic || weight(role) >= 0,
+        false => trusts_traffic && weight(role) > most / NEAREST_SHARE,
     };
     taps.iter().filter(|(_, role)| is_end(role)).map(|(tap, _)| *tap).collect()
 }

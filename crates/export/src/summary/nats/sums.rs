@@ -43,7 +43,7 @@ pub(super) struct Way {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NatTap {
     pub is_declared: [bool; 2],
-    /// The packets of which no tap was nearer to the NAT.
+    /// Rises with the packets of which no tap was nearer to the NAT, and falls with those of which one was.
     pub nearest: [Count; 2],
 }
 
