@@ -196,11 +196,15 @@ impl<'a> Keeper<'a> {
         Ok(file)
     }
 
-    fn write(&mut self, BatchWrite { id, lossy, is_whole, note, slices }: BatchWrite) -> bool {
+    fn write(&mut self, BatchWrite { id, lossy, earlier_gap, is_whole, note, slices }: BatchWrite) -> bool {
         let head =
             Head { sharding: self.sharding, step: self.step(), from: id.from, to: id.to, lossy, is_whole };
         let note = note.as_ref().map(messages::encode);
-        let written = self.folder.write(id.feed, head, note.as_deref(), &slices, SystemTime::now());
+        let now = SystemTime::now();
+        if let Some(Err(error)) = earlier_gap.map(|gap| self.folder.mark_lossy(id.feed, head, gap, now)) {
+            tracing::warn!(tap = self.shared.name, "a gap cannot be noted beside the kept packets: {error}");
+        }
+        let written = self.folder.write(id.feed, head, note.as_deref(), &slices, now);
         let (tap, folder) = (&self.shared.name, self.folder.path.display());
         match (&written, std::mem::replace(&mut self.has_failed[0], written.is_err())) {
             (Err(error), false) => tracing::error!(tap, "batches cannot be written to {folder}: {error}"),

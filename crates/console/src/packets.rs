@@ -37,6 +37,8 @@ pub struct ConnectionOptions {
     #[arg(long)]
     tap: Vec<String>,
     #[arg(long)]
+    one_way_tap: Vec<String>,
+    #[arg(long)]
     lacks_leg: bool,
 }
 
@@ -49,13 +51,20 @@ impl ConnectionOptions {
             "from": Value::Time(connection.time.start),
             "to": Value::Time(connection.time.end),
             "tap": connection.taps,
+            "one-way-tap": connection.one_way_taps,
             "lacks-leg": connection.lacks_leg.then_some(""),
         })
     }
 
     pub fn connection(self) -> Connection {
         let legs = self.client.into_iter().zip(self.server).map(<[_; 2]>::from).collect();
-        Connection { legs, time: self.from..self.to, taps: self.tap, lacks_leg: self.lacks_leg }
+        Connection {
+            legs,
+            time: self.from..self.to,
+            taps: self.tap,
+            one_way_taps: self.one_way_tap,
+            lacks_leg: self.lacks_leg,
+        }
     }
 }
 

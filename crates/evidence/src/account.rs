@@ -33,6 +33,9 @@ impl Account {
             (last.end == time.end).then_some((tap, last.start))
         };
         let seen = BTreeSet::from_iter(packets.iter().map(|&(tap, _)| tap));
+        let is_one_way =
+            |tap: &TapId| connection.one_way_taps.iter().any(|name| name == fetched.tap_name(*tap));
+        let (one_way, seen): (Vec<_>, Vec<_>) = seen.into_iter().partition(is_one_way);
         let mut taps = BTreeMap::from_iter(seen.into_iter().filter_map(whole_from));
         if taps.values().any(|&start| start == time.start) {
             taps.retain(|_, start| *start == time.start);
@@ -51,6 +54,11 @@ impl Account {
             connection.taps.iter().filter(|own| *own == name).for_each(|_| times.insert(time.clone()));
             times
         });
+        missing.extend(
+            one_way
+                .iter()
+                .map(|&tap| format!("tap {}: it may have lacked one direction", fetched.tap_name(tap))),
+        );
         if ladder.rungs.is_empty() {
             missing.extend(missing.is_empty().then(|| "no tap has a packet of it".into()));
         } else if let Some(start) = start.filter(|&start| start > time.start) {

@@ -231,6 +231,7 @@ mod tests {
             legs: vec![[client, server]],
             time: at(from)..at(to),
             taps: taps.iter().map(|&tap| tap.into()).collect(),
+            one_way_taps: Vec::new(),
             lacks_leg: false,
         }
     }
@@ -316,6 +317,16 @@ mod tests {
         assert_eq!(account(&[(0, 12), (14, 50)], &[]), ("b".into(), 3, 1));
         assert_eq!(account(&[(0, 12), (14, 50)], &[(10, 11)]), ("ab".into(), 2, 3));
         assert_eq!(account(&[(0, 19)], &[(19, 20)]), ("".into(), 0, 2));
+    }
+
+    #[test]
+    fn a_tap_that_lacked_one_direction_is_left_out_of_the_ladder() {
+        let wanted = Connection { one_way_taps: vec!["a".into()], ..connection(10, 20, &["a", "b"]) };
+        let mut selection = Selection::default();
+        selection.add(&wanted);
+        let account =
+            Account::of(&wanted, &fetched(selection, [(); 2].map(|()| answer(&[11], &[(0, 50)], &[]))));
+        assert_eq!([account.columns, account.missing], [["b"], ["tap a: it may have lacked one direction"]]);
     }
 
     #[test]

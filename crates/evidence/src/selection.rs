@@ -8,7 +8,7 @@ use crosstap_connections::{Survey, Surveyor};
 use crosstap_export::Labels;
 use crosstap_packet::{FlowKey, Side};
 use crosstap_protocol::packets::{Ends, MAX_CONNECTIONS, Question};
-use crosstap_record::{Nat, Record};
+use crosstap_record::{Nat, PartialReason, Record};
 use crosstap_report::{JoinLimits, JoinedConnection, RecordFilter, RecordStore, find_connections};
 use crosstap_sink::Sink;
 use crosstap_timing::spans::Spans;
@@ -23,6 +23,8 @@ pub struct Connection {
     pub time: Range<CaptureTime>,
     /// Those that saw it, or were missing and may have.
     pub taps: Vec<String>,
+    /// Those of them that the cluster has found to lack one direction, which a tap cannot tell by itself.
+    pub one_way_taps: Vec<String>,
     /// Whether it passes a NAT, and only one side is known.
     pub lacks_leg: bool,
 }
@@ -32,11 +34,14 @@ impl Connection {
     pub fn of(record: &Record, labels: &Labels) -> Connection {
         let taps = [&record.c2s.taps, &record.s2c.taps, &record.missing_taps].into_iter().flatten();
         let taps = BTreeSet::from_iter(taps.map(|&tap| labels.tap_name(tap).to_owned()));
+        let one_way =
+            record.missing_taps.iter().filter(|_| record.partial_reasons.contains(PartialReason::Unwatched));
         Connection {
             legs: vec![[record.client, record.server]],
             time: record.resumed_from.unwrap_or(record.first_seen)
                 ..record.last_seen.saturating_add(MICROSECOND),
             taps: taps.into_iter().collect(),
+            one_way_taps: one_way.map(|&tap| labels.tap_name(tap).to_owned()).collect(),
             lacks_leg: record.nat.is_some(),
         }
     }

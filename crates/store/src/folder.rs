@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use crosstap_slice::Slice;
+use crosstap_timing::CaptureTime;
 
 use crate::file::{BatchFile, FileError, Head, write_batch};
 use crate::name::{FileName, Standing, folder_of, list};
@@ -104,6 +106,23 @@ impl Folder {
             .inspect_err(|_| [&unfinished, &path].into_iter().for_each(|path| _ = fs::remove_file(path)))?;
         self.files.insert(name, Known { bytes, written_at: now });
         Ok(())
+    }
+
+    /// Tells searches that the capture has missed packets in a time whose files are written already. `later` is the head of
+    /// the batch that has brought this news. The mark is a kept file without slices that is lossy and not whole.
+    pub fn mark_lossy(
+        &mut self,
+        feed: u64,
+        later: Head,
+        gap: Range<CaptureTime>,
+        now: SystemTime,
+    ) -> io::Result<()> {
+        if self.retention.is_none() || gap.is_empty() {
+            return Ok(());
+        }
+        let head = Head { from: gap.start, to: gap.end, lossy: true, is_whole: false, ..later };
+        // Under another feed, it cannot take a batch's name.
+        self.write(!feed, head, None, &[], now)
     }
 
     fn make_room(&mut self, standing: Standing, bytes: u64, now: SystemTime) -> io::Result<()> {

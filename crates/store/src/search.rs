@@ -42,7 +42,7 @@ pub struct Found {
     pub batches: Vec<Batch>,
     /// Here the store has every matching packet that the tap has captured.
     pub covered: Spans,
-    /// The part of `covered` in which the capture itself may have missed packets.
+    /// Here the capture itself may have missed packets.
     pub lossy: Spans,
     /// Here it has not, or only some: the time has expired, was not written or is yet to be, or its file is damaged.
     pub holes: Spans,
@@ -163,6 +163,11 @@ fn gather(query: &Query, searched: impl Iterator<Item = Searched>) -> Found {
         let to = first.batch.to;
         let mut rivals = vec![first];
         rivals.extend(std::iter::from_fn(|| searched.next_if(|next| next.batch.to == to)));
+        let marks =
+            rivals.iter().filter(|own| own.batch.lossy && !own.is_whole && own.batch.slices.is_empty());
+        marks.for_each(|mark| {
+            found.lossy.insert(mark.batch.from.max(query.time.start)..to.min(query.time.end))
+        });
         rivals.sort_by_key(|own| (Reverse(own.batch.packets()), !own.is_whole, own.batch.lossy));
         let Searched { batch, is_whole } = rivals.swap_remove(0);
         let time = batch.from.max(query.time.start)..to.min(query.time.end);

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
-use std::process::{ChildStdin, Command, Stdio};
+use std::process::{ChildStdin, Command, Output, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use crosstap_config::Config;
 use crosstap_export::Labels;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Record};
+use crosstap_report::text::Value;
 use crosstap_testkit::ip;
 use crosstap_timing::{CaptureTime, MILLISECOND, MINUTE, SECOND};
 use rustix::process::Signal;
@@ -383,7 +384,7 @@ fn pcapng_block(kind: u32, words: &[u32], rest: &[u8]) -> Vec<u8> {
 
 /// A live agent whose pcapng pipe has so many interfaces, and has yet to give a frame.
 fn start_pcapng(rig: &mut Rig, interfaces: usize) -> (Job, ChildStdin) {
-    let mut tap = Job::start(live_tap(rig, "spool").stdin(Stdio::piped()));
+    let mut tap = Job::start(live_tap(rig, "spool").arg("--keep-packets=kept").stdin(Stdio::piped()));
     let mut pipe = tap.process.take_stdin().unwrap();
     let section = pcapng_block(0x0a0d_0d0a, &[0x1a2b_3c4d, 1, u32::MAX, u32::MAX], &[]);
     pipe.write_all(&[section, pcapng_block(1, &[101, 0], &[]).repeat(interfaces)].concat()).unwrap();
@@ -438,4 +439,26 @@ fn a_live_frames_drop_count_reaches_back_to_its_own_interfaces_last_frame() {
     pipe.write_all(&pcapng_syn(0, 24, &[0x0008_0004, 7, 0, 0])).unwrap();
     write_syns(&mut pipe, 0..2, 25..35);
     assert!(all_have_a_gap(&rig.wait_for_export(33), 8..24), "a record from the time of the drops is whole");
+}
+
+#[test]
+fn drops_that_a_pipe_reports_late_are_named_for_packets_that_are_kept_already() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let (_tap, mut pipe) = start_pcapng(&mut rig, 1);
+    write_syns(&mut pipe, 0..1, 0..6);
+    let from = capture_now();
+    write_syns(&mut pipe, 0..1, 6..8);
+    let [from, to] = [from, capture_now()].map(|time| Value::Time(time).for_table());
+    let mut fetch = rig.command(&format!("packets --from {from} --to {to} --out syns.pcapng"));
+    let mut wait_until = |pipe: &mut ChildStdin, is_wanted: fn(&Output) -> bool| {
+        crate::shipping::wait_for("that answer", || {
+            write_syns(pipe, 0..1, 8..9);
+            Some(fetch.output().unwrap()).filter(is_wanted)
+        })
+    };
+    wait_until(&mut pipe, |output| output.status.success());
+    pipe.write_all(&pcapng_block(5, &[0, 0, 1, 0x0008_0005, 7, 0, 0], &[])).unwrap();
+    wait_until(&mut pipe, |output| {
+        String::from_utf8_lossy(&output.stderr).contains("may have missed packets")
+    });
 }

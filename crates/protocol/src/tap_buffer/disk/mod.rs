@@ -43,6 +43,7 @@ pub struct BatchId {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "one job runs at a time")]
 pub enum DiskJob {
     /// Find the waiting batches of the tap's other feeds. Answer with [`TapBuffer::handle_listed`].
     List,
@@ -58,6 +59,8 @@ pub enum DiskJob {
 pub struct BatchWrite {
     pub id: BatchId,
     pub lossy: bool,
+    /// See [`Batch::earlier_gap`].
+    pub earlier_gap: Option<std::ops::Range<CaptureTime>>,
     /// Whether `slices` are all that the batch had.
     pub is_whole: bool,
     /// `None` if it waits for nothing, and is only to be kept.
@@ -286,6 +289,7 @@ impl TapBuffer {
         let write = BatchWrite {
             id: self.id_of(batch),
             lossy: batch.lossy,
+            earlier_gap: batch.earlier_gap.clone(),
             is_whole: slices.len() == unwritten.slice_count,
             note: is_waiting.then(|| self.note_on(batch, &slices)),
             slices,
