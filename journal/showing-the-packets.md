@@ -61,3 +61,27 @@ had a tenth of the day's slices read. Each connection now has its own time, and 
 
 A hole in one tap's packets looks just like loss before that tap. Giving no verdict whenever any tap has a hole would have left none on a
 network where one tap does not keep packets. So a tap with a hole is left out whole, which makes a place less exact and never wrong.
+
+## On real TCP
+
+A live cluster of three nodes and six taps watched Linux downloads through a NAT, with ten staged complaints and a crowd of sound
+downloads. The last two runs added a tap at the access line, or merged frames at the peers.
+
+| Run | Complaints | Sound downloads | `analyze` on all fetched packets |
+|---|---|---|---|
+| Legs joined | One wrong place, see below | No verdict on 121 | 244 of 244 records with the same counts |
+| With the access tap | All right | No verdict on 127 | 266 of 266 |
+| Merged frames | All right | No verdict on 122 | 250 of 250 |
+
+Up to four sound downloads of each run began before the agents were capturing, and could not be judged. Of those, one in each of two runs
+differed in its round trips. tshark reported no error. On one tap it flagged the same 30 retransmissions as in tcpdump's capture.
+Without the access tap, the black hole at the access line is a stall with "check the MTU", since nothing shows that small packets still arrive.
+
+What was wrong at first:
+
+- A stall was placed where its last try ended. After the fault was mended one more try got through and drew a reset, which moved a black
+  hole at the peer to behind the last tap. A stall is now where most tries ended, and a reset counts as an answer.
+- A model that tested it let one mirror drop frames. Real losses behind that tap were then blamed on the link before it. The ladder has
+  the evidence, in acknowledged segments that the tap lacks.
+- Drops that a pipe reports late did not reach batches that were on the disk already, so their time passed for whole. The agent now writes
+  an empty file for such a gap. A lost direction gets none: the tap only suspects it, and a changed route would mark the tap for good.

@@ -1,6 +1,6 @@
 //! One direction of a ladder: the bytes that were sent, each with its tries, and the answers that came back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Marks, TapId};
@@ -8,6 +8,9 @@ use crosstap_timing::{CaptureTime, SECOND};
 
 use crate::finding::Place;
 use crate::ladder::{Ladder, Rung};
+
+/// A mirror that misses fewer cannot move enough losses to make a finding.
+const LEAKY_ONE_IN: usize = 100;
 
 pub(crate) struct Flow<'a> {
     pub is_from_client: bool,
@@ -27,6 +30,8 @@ pub(crate) struct Flow<'a> {
     pub met_old_connection: bool,
     /// By column: the one that nearly all packets pass next, if they go on.
     next: BTreeMap<usize, usize>,
+    /// The columns whose mirror misses so much that a segment which it lacks may have passed.
+    leaky: BTreeSet<usize>,
 }
 
 /// Sequence numbers are unwrapped here.
@@ -95,7 +100,8 @@ impl<'a> Flow<'a> {
         let [reset, answering_reset] = [is_from_client, !is_from_client].map(|end| {
             ladder.rungs.iter().find(|rung| rung.is_from_client == end && rung.segment.flags.any(Flags::RST))
         });
-        Flow {
+        let flow = Flow {
+            leaky: BTreeSet::new(),
             is_from_client,
             taps: &ladder.taps,
             next: successors(&sent),
@@ -106,7 +112,20 @@ impl<'a> Flow<'a> {
             reset,
             answering_reset: answering_reset.map(|rung| rung.first().time),
             met_old_connection,
-        }
+        };
+        Flow { leaky: flow.leaky_columns(), ..flow }
+    }
+
+    fn leaky_columns(&self) -> BTreeSet<usize> {
+        let arrived = Vec::from_iter(self.data().filter(|piece| self.answer_to(piece.span.end).is_some()));
+        let has_passed =
+            |piece: &Piece, column| piece.tries.iter().any(|sent| sent.rung.time_at(column).is_some());
+        let is_leaky = |&(&before, &column): &(&usize, &usize)| {
+            let due = Vec::from_iter(arrived.iter().filter(|piece| has_passed(piece, before)));
+            let missed = due.iter().filter(|piece| !has_passed(piece, column)).count();
+            missed > 0 && missed * LEAKY_ONE_IN >= due.len()
+        };
+        self.next.iter().filter(is_leaky).map(|(_, &column)| column).collect()
     }
 
     pub fn tap(&self, column: usize) -> TapId {
@@ -125,10 +144,12 @@ impl<'a> Flow<'a> {
             && self.answering_reset.is_some_and(|reset| (passed..passed + SECOND).contains(&reset))
     }
 
-    /// The stretch of the way that follows a rung's last pass.
+    /// The stretch of the way that follows a rung's last pass, up to a tap that would have shown it.
     pub fn place_after(&self, rung: &Rung) -> Place {
         let column = rung.last().column;
-        Place { after: Some(self.tap(column)), before: self.next.get(&column).map(|&next| self.tap(next)) }
+        let way = std::iter::successors(self.next.get(&column), |own| self.next.get(own));
+        let before = way.take(self.taps.len()).find(|next| !self.leaky.contains(next));
+        Place { after: Some(self.tap(column)), before: before.map(|&next| self.tap(next)) }
     }
 
     /// The first answer that acknowledges all before `end`.

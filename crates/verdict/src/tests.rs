@@ -207,6 +207,15 @@ fn a_mirrors_drop_and_a_needless_repeat_are_no_loss() {
 }
 
 #[test]
+fn a_tap_that_misses_what_arrives_does_not_bound_a_loss() {
+    for (taps, place) in [(3, "between core and access."), (2, "after core.")] {
+        let mut wire = Wire::open(true);
+        wire.data(0, taps).wait(22).ack(1, 3).wait(22).data(1, 2).wait(300).data(1, 3).wait(22).ack(2, 3);
+        assert_eq!(wire.verdict(), format!("Loss: 1 of the server's 3 segments, {place}"));
+    }
+}
+
+#[test]
 fn a_mirror_that_shows_each_packet_twice_makes_no_loss() {
     for mut wire in both() {
         let copies = wire.pairs(0..10, 0).sightings.clone().into_iter().filter(|one| name(one.tap) == "core");
