@@ -66,9 +66,11 @@ impl Account {
         }
         missing.extend(connection.lacks_leg.then(|| "the taps on the NAT's other side are left out".into()));
         let name = |tap: TapId| fetched.tap_name(tap);
+        let unseen = ladder.rungs.first().map(|first| first.segment.time.saturating_since(time.start));
+        let findings = ladder.findings().into_iter().map(|own| own.begun_earlier(unseen.unwrap_or_default()));
         Account {
             columns: ladder.taps.iter().map(|&tap| name(tap).into()).collect(),
-            verdict: ladder.findings().iter().map(|finding| finding.describe(name)).collect(),
+            verdict: findings.map(|finding| finding.describe(name)).collect(),
             ladder,
             missing,
         }

@@ -208,7 +208,7 @@ fn spans_text(spans: &Spans) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_packet::Segment;
+    use crosstap_packet::{Flags, Segment};
     use crosstap_report::{RecordFilter, TimeRange};
     use crosstap_slice::Encoder;
 
@@ -327,6 +327,38 @@ mod tests {
         let account =
             Account::of(&wanted, &fetched(selection, [(); 2].map(|()| answer(&[11], &[(0, 50)], &[]))));
         assert_eq!([account.columns, account.missing], [["b"], ["tap a: it may have lacked one direction"]]);
+    }
+
+    #[test]
+    fn a_stall_is_timed_from_the_connections_start_although_only_its_end_is_kept() {
+        let wanted = connection(10, 40, &["a"]);
+        let (key, client) = wanted.keys().next().unwrap();
+        let packet = |(second, sender, seq, ack, len)| {
+            let (time, flags, ip_id) = (at(second), Flags::ACK, second as u16);
+            Packet {
+                key,
+                segment: Segment {
+                    time,
+                    sender,
+                    seq,
+                    ack,
+                    len,
+                    flags,
+                    ip_id,
+                    window: 9,
+                    ..Segment::default()
+                },
+            }
+        };
+        let tries = [33, 34, 36].map(|second| (second, client.other(), 500, 1, 100));
+        let packets = Vec::from_iter([(30, client, 1, 500, 0)].into_iter().chain(tries).map(packet));
+        let slice =
+            KeptSlice { step: at(30)..at(40), bytes: Encoder::default().encode(&packets, at(30)).into() };
+        let kept = TapAnswer::new(vec![slice], Coverage { kept: spans(&[(25, 50)]), ..Coverage::default() });
+        let mut selection = Selection::default();
+        selection.add(&wanted);
+        let verdict = Account::of(&wanted, &fetched(selection, [kept, Err(String::new())])).verdict.concat();
+        assert!(verdict.starts_with("Stalled since 23.0 s after its start"), "{verdict}");
     }
 
     #[test]

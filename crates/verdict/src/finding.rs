@@ -88,6 +88,14 @@ pub enum Size {
 }
 
 impl Finding {
+    /// The same finding in a connection that began so long before the ladder's first packet.
+    pub fn begun_earlier(mut self, by: Micros) -> Finding {
+        if let Finding::Stalled { since, .. } | Finding::AcksLost { since, .. } = &mut self {
+            *since += by;
+        }
+        self
+    }
+
     /// A name for programs.
     pub fn kind(&self) -> &'static str {
         match self {

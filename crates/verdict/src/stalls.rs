@@ -155,7 +155,7 @@ fn size(flow: &Flow, first: &Sent, last: &Sent) -> Size {
         Size::Unknown
     } else if small_one_passed {
         Size::OnlyLargeAreLost { bytes }
-    } else if mended_by.is_some() {
+    } else if mended_by.is_some() || flow.syn().is_none() {
         Size::Unknown
     } else {
         Size::NoLargeOneArrived { bytes }

@@ -299,6 +299,12 @@ fn a_late_try_that_draws_a_reset_has_arrived_and_does_not_move_the_stall() {
 }
 
 #[test]
+fn without_the_handshake_nothing_is_said_of_what_ever_arrived() {
+    let verdict = Wire::silent().ack(5, 3).tries(5, 1).verdict();
+    assert!(verdict.starts_with("Stalled") && !verdict.contains("MTU"), "{verdict}");
+}
+
+#[test]
 fn size_is_the_cause_only_if_a_small_packet_passed_and_no_large_one_did() {
     let kinds = |wire: &Wire| Vec::from_iter(wire.ladder().findings().iter().map(Finding::kind));
     let (mut between, mut beyond, mut dead) = (Wire::open(true), Wire::open(true), Wire::open(true));
