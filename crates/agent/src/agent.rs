@@ -345,6 +345,10 @@ impl EndDetector {
         }
         if state.closing || (source_ended && !state.finished) {
             let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > FINAL_ACK_WAIT;
+            // In an outage the next agent sends the rest. It must not begin within this one's last step.
+            if source_ended && buffer.is_in_outage() && wall_time().as_capture() >= buffer.captured() {
+                return Some(Ok(()));
+            }
             // A successor that has yet to take over has no answers to wait for.
             return (overdue || buffer.is_holding() || (source_ended && buffer.counters().pending == 0))
                 .then_some(Ok(()));

@@ -52,6 +52,7 @@ pub struct Keeper<'a> {
     in_former: BTreeSet<BatchId>,
     /// Whether the last write failed, and whether the last deletion did. Each is logged once.
     has_failed: [bool; 2],
+    has_left_files: bool,
 }
 
 enum Outcome {
@@ -75,7 +76,15 @@ impl<'a> Keeper<'a> {
             Some(keep) => (folder(&keep.dir, Some(keep.retention)), Some(in_spool)),
             None => (in_spool, None),
         };
-        Keeper { shared, sharding, folder, former, in_former: BTreeSet::new(), has_failed: [false; 2] }
+        Keeper {
+            shared,
+            sharding,
+            folder,
+            former,
+            in_former: BTreeSet::new(),
+            has_failed: [false; 2],
+            has_left_files: false,
+        }
     }
 
     /// Set `is_over` under the tap's lock, and signal the change.
@@ -86,7 +95,8 @@ impl<'a> Keeper<'a> {
             let is_spool_idle = state.spool_queue.is_idle();
             match state.buffer.poll_disk(is_spool_idle, steady()) {
                 Some(job) => {
-                    let outcome = MutexGuard::unlocked(&mut state, || self.perform(job));
+                    let is_unspooled = is_unspooled(&job, &state);
+                    let outcome = MutexGuard::unlocked(&mut state, || self.perform(job, is_unspooled));
                     self.report(outcome, &mut state);
                 }
                 None => _ = shared.disk_changed.wait_for(&mut state, ROUND),
@@ -102,7 +112,8 @@ impl<'a> Keeper<'a> {
     pub fn finish(&mut self, state: &mut SharedTapState) {
         state.buffer.flush_to_disk();
         while let Some(job) = state.buffer.poll_disk(true, steady()) {
-            let outcome = self.perform(job);
+            let is_unspooled = is_unspooled(&job, state);
+            let outcome = self.perform(job, is_unspooled);
             self.report(outcome, state);
         }
         let packets = stored_packets(&state.buffer);
@@ -115,13 +126,21 @@ impl<'a> Keeper<'a> {
         }
     }
 
-    fn perform(&mut self, job: DiskJob) -> Outcome {
+    fn perform(&mut self, job: DiskJob, is_unspooled: bool) -> Outcome {
         match job {
             DiskJob::List => Outcome::Listed(self.list()),
             DiskJob::Write(write) => Outcome::Written(self.write(write)),
             DiskJob::Read { id, shards } => Outcome::Read(self.read(id, &shards)),
             DiskJob::Release(id) => {
-                let released = self.folder_with(id).release(name_of(id));
+                if is_unspooled && !std::mem::replace(&mut self.has_left_files, true) {
+                    let (tap, folder) = (&self.shared.name, self.folder_with(id).path.display());
+                    tracing::error!(
+                        tap,
+                        "the spool cannot take some batches that were not counted; they stay in {folder}"
+                    );
+                }
+                let release = if is_unspooled { Folder::release_unspooled } else { Folder::release };
+                let released = release(self.folder_with(id), name_of(id));
                 self.in_former.remove(&id);
                 self.note_deletion(released);
                 Outcome::Released
@@ -267,6 +286,11 @@ impl<'a> Keeper<'a> {
     fn step(&self) -> Micros {
         self.shared.hello.step
     }
+}
+
+/// Whether the job releases a file with packets that the spool should have, and lacks.
+fn is_unspooled(job: &DiskJob, state: &SharedTapState) -> bool {
+    matches!(job, DiskJob::Release(id) if state.spool_queue.unspooled.within(id.from..id.to).next().is_some())
 }
 
 fn name_of(BatchId { from, to, feed }: BatchId) -> FileName {

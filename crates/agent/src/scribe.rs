@@ -64,6 +64,7 @@ impl<'a> Scribe<'a> {
             let spool = self.write(pending_writes);
             let mut state = shared.state.lock();
             state.buffer.spool = SpoolState { full: spool.full || state.is_store_failing, ..spool };
+            self.report_failures(&mut state);
             if std::mem::take(&mut state.spool_queue.is_writing) {
                 shared.wake_keeper(&state);
             }
@@ -78,6 +79,10 @@ impl<'a> Scribe<'a> {
                 left.into_iter().for_each(|left| mark.write(left));
             }
         }
+    }
+
+    fn report_failures(&mut self, state: &mut SharedTapState) {
+        self.spool.failed_steps.drain(..).for_each(|step| state.spool_queue.unspooled.insert(step));
     }
 
     fn review_hold_note(&mut self) {
@@ -107,6 +112,7 @@ impl<'a> Scribe<'a> {
         while !state.spool_queue.is_empty() {
             self.write(state.take_pending_writes());
         }
+        self.report_failures(state);
         // An agent on another host shows only now, and delivers what it has of the time that is not committed.
         let buffer = &state.buffer;
         let from = buffer.replaced_from().or(buffer.rejection().map(|_| buffer.committed()));

@@ -1,8 +1,9 @@
 //! Keeps on disk the slices that the cluster did not count, because packets cannot be captured again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -59,6 +60,8 @@ pub struct Spool {
     has_overflowed: bool,
     pub packets: u64,
     unspooled: u64,
+    /// The steps of the writes that have failed, until they are taken.
+    pub failed_steps: Vec<Range<CaptureTime>>,
 }
 
 /// Makes sure that `dir` exists.
@@ -83,6 +86,7 @@ impl Spool {
             has_overflowed: false,
             packets: 0,
             unspooled: 0,
+            failed_steps: Vec::new(),
         }
     }
 
@@ -92,7 +96,10 @@ impl Spool {
             return;
         }
         let wanted = self.packets + slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum::<u64>();
+        let steps = BTreeSet::from_iter(slices.iter().map(|(place, _)| place.step_start));
         let written = self.write(slices);
+        self.failed_steps
+            .extend(steps.into_iter().filter(|_| written.is_err()).map(|start| start..start + self.step));
         self.unspooled += wanted - self.packets;
         if let Err(error) = &written
             && self.failed_at_bytes.is_none()

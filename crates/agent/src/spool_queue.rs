@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_protocol::spans::Spans;
 use crosstap_slice::Slice;
+use crosstap_timing::MICROSECOND;
 
 use crate::spool::SpoolPlace;
 
@@ -23,6 +25,8 @@ pub struct SpoolQueue {
     overflow: u64,
     /// Whether what was last taken is still on its way to the disk.
     pub is_writing: bool,
+    /// The starts of the steps of which the spool lacks packets. Their files in the store must stay.
+    pub unspooled: Spans,
 }
 
 impl SpoolQueue {
@@ -42,8 +46,9 @@ impl SpoolQueue {
     /// Discards the newest steps until the rest fits in the reserve and the room that the tap's buffer has left.
     pub fn shrink_to_fit(&mut self, buffer_room_bytes: u64) {
         while self.bytes.saturating_sub(RESERVE_BYTES) > buffer_room_bytes
-            && let Some((_, slices)) = self.slices.pop_last()
+            && let Some((place, slices)) = self.slices.pop_last()
         {
+            self.unspooled.insert(place.step_start..place.step_start + MICROSECOND);
             self.bytes -= total_bytes(&slices);
             self.overflow += slices.iter().map(|slice| u64::from(slice.packets)).sum::<u64>();
         }

@@ -58,7 +58,7 @@ pub fn make_private_dir(dir: &Path) -> io::Result<()> {
 }
 
 impl Folder {
-    /// `sharding` is the digest that this store's files have. Its waiting files may take `waiting_bytes`.
+    /// `sharding` is the digest that this store's files have. Its waiting and unspooled files may take `waiting_bytes`.
     pub fn new(
         dir: &Path,
         tap: &str,
@@ -127,11 +127,14 @@ impl Folder {
 
     fn make_room(&mut self, standing: Standing, bytes: u64, now: SystemTime) -> io::Result<()> {
         self.scan_if_due(now)?;
-        let waiting = self.files.iter().filter(|(name, _)| name.standing == Standing::Waiting);
+        let waiting = self
+            .files
+            .iter()
+            .filter(|(name, _)| matches!(name.standing, Standing::Waiting | Standing::Unspooled));
         if standing == Standing::Waiting
             && waiting.map(|(_, own)| own.bytes).sum::<u64>() + bytes > self.waiting_bytes
         {
-            return Err(io::Error::other("its waiting batches have reached --outage-size"));
+            return Err(io::Error::other("its waiting and unspooled batches have reached --outage-size"));
         }
         let disk = rustix::fs::statvfs(&self.path)?;
         let spare_bytes = (disk.f_blocks * disk.f_frsize / 10).min(SPARE_BYTES);
@@ -149,10 +152,18 @@ impl Folder {
         if self.retention.is_none() {
             return self.delete(name);
         }
-        let kept = name.with(Standing::Kept);
-        unless_gone(fs::rename(self.path_of(name), self.path_of(kept)))?;
+        self.rename(name, Standing::Kept)
+    }
+
+    /// The same for a file with the only copy of packets that were not counted.
+    pub fn release_unspooled(&mut self, name: FileName) -> io::Result<()> {
+        self.rename(name, if self.retention.is_some() { Standing::Kept } else { Standing::Unspooled })
+    }
+
+    fn rename(&mut self, name: FileName, standing: Standing) -> io::Result<()> {
+        unless_gone(fs::rename(self.path_of(name), self.path_of(name.with(standing))))?;
         if let Some(known) = self.files.remove(&name) {
-            self.files.insert(kept, known);
+            self.files.insert(name.with(standing), known);
         }
         Ok(())
     }

@@ -21,6 +21,8 @@ pub enum Standing {
     Unfinished,
     Waiting,
     Kept,
+    /// Some of its packets may be in no record, and the spool could not take them. Only the operator deletes it.
+    Unspooled,
 }
 
 impl Standing {
@@ -29,6 +31,7 @@ impl Standing {
             Standing::Unfinished => "unfinished",
             Standing::Waiting => "waiting",
             Standing::Kept => "kept",
+            Standing::Unspooled => "unspooled",
         }
     }
 }
@@ -47,7 +50,7 @@ impl FileName {
     pub fn parse(text: &str) -> Option<(&str, FileName)> {
         let mut parts = text.rsplitn(5, '.');
         let suffix = parts.next()?;
-        let standings = [Standing::Unfinished, Standing::Waiting, Standing::Kept];
+        let standings = [Standing::Unfinished, Standing::Waiting, Standing::Kept, Standing::Unspooled];
         let standing = standings.into_iter().find(|standing| standing.as_str() == suffix)?;
         let feed = u64::from_str_radix(parts.next()?, 16).ok()?;
         let mut time = || parts.next()?.parse().ok().map(CaptureTime::from_micros);

@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use crosstap_export::Labels;
 use crosstap_store::{Standing, folder_of};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, FINAL_ACK_WAIT, SECOND};
 
 use crate::harness::*;
 use crate::holding::{IDLE_TIMEOUT, spooled_packets, wait_until};
@@ -75,4 +75,29 @@ fn a_disk_for_kept_packets_that_hangs_from_the_start_or_later_costs_no_packet() 
         let packets = 100 * u64::from(turn + 1);
         assert_eq!(sightings(&rig.wait_for_export(packets)), packets);
     }
+}
+
+#[test]
+fn an_agent_that_is_stopped_in_an_outage_exits_soon_and_a_file_that_can_be_neither_counted_nor_spooled_stays()
+{
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let spool = rig.dir.path().join("spool");
+    let (mut first, mut pipe) = LivePipe::start(&mut rig.command(TAP));
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed > CaptureTime::ZERO).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    feed(&mut pipe, 0..100, &spool, Standing::Waiting);
+    first.terminate();
+    first.succeeds();
+    let last_batch = *files(&spool, Standing::Waiting).last().unwrap();
+    assert!(capture_now() < last_batch + FINAL_ACK_WAIT - 2 * SECOND, "it has waited for answers");
+
+    // An agent on another host makes that time a gap.
+    rig.cluster.nodes[0].start().unwrap();
+    let elsewhere = LivePipe::start(&mut rig.command("tap --name a --read - --live --spool other"));
+    rig.cluster.wait_for("pass that time", LIMIT, |status| status.committed > last_batch).unwrap();
+    drop(elsewhere);
+    let next = LivePipe::start(&mut rig.command(&format!("{TAP} --spool-size 500 --outage-size 1GiB")));
+    wait_until("the files' release", || files(&spool, Standing::Waiting).is_empty());
+    drop(next);
+    assert_eq!(spooled_packets(&spool), 100);
 }

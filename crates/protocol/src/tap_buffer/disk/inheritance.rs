@@ -104,16 +104,19 @@ impl TapBuffer {
         self.note_settled();
     }
 
-    /// An agent begins somewhere within a step. It leaves that step to an earlier one which has all of it.
+    /// An agent begins somewhere within a step. It leaves that step to an earlier one if that has all of it, or it has no
+    /// packet there itself.
     /// Returns from when on it sends its own batches.
     fn yield_first_step<'a>(&mut self, mut left: impl Iterator<Item = &'a (BatchId, Note)>) -> CaptureTime {
         let from = self.lead_in.expect("it was ready");
         let to = from + self.hello.step;
         let is_whole =
             |note: &Note| note.guessed.is_none() && note.shards().all(|own| own.gaps.iter().next().is_none());
+        let is_empty = self.queues.iter().all(|queue| queue.slice_at(from).is_none())
+            && self.disk.stored.get(&to).is_none_or(|own| own.away_packets == 0);
         if to > self.captured
             || !self.queues.iter().all(|queue| queue.gaps.contains(from))
-            || !left.any(|(id, note)| id.from <= from && id.to == to && is_whole(note))
+            || !left.any(|(id, note)| id.from <= from && id.to == to && (is_empty || is_whole(note)))
         {
             return from;
         }

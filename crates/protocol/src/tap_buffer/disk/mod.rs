@@ -161,6 +161,11 @@ impl TapBuffer {
         !(self.disk.stored.is_empty() && self.disk.strays.is_empty()) || self.disk.awaits_inheritance()
     }
 
+    /// Whether batches wait on the disk, and no node is in reach.
+    pub fn is_in_outage(&self) -> bool {
+        !(self.disk.stored.is_empty() || self.is_welcome_anywhere())
+    }
+
     /// The packets that it has taken over from earlier agents. The driver adds them to `read`.
     pub fn inherited_packets(&self) -> u64 {
         self.disk.inherited_packets
@@ -273,7 +278,7 @@ impl TapBuffer {
             || disk.is_flushing
             || now >= next.pushed_at + WRITE_AFTER
             || self.held_bytes > self.capacity.bytes / 2
-            || !(disk.stored.is_empty() || self.is_welcome_anywhere());
+            || self.is_in_outage();
         // After a clock was set back, a new file could get the name of one that is yet to be spooled.
         let has_namesake = disk.strays.iter().any(|stray| stray.id == self.id_of(&next.batch));
         if !is_due || has_namesake || now < disk.retry_at {
