@@ -1,6 +1,6 @@
 //! The thread that does the buffer's jobs in the tap's store, so that a disk which hangs holds up nothing else.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,6 +21,8 @@ use crate::shared::{SharedTap, SharedTapState};
 const ROUND: Duration = Duration::from_secs(1);
 /// How long a tap's start may wait for the disk of its kept packets.
 const PREPARE_WAIT: Duration = Duration::from_millis(250);
+/// Other jobs get their turn when a listing has taken this long.
+const LIST_SLICE: Duration = Duration::from_millis(200);
 
 /// Where and for how long a tap keeps all its packets.
 #[derive(Clone, Debug)]
@@ -53,10 +55,18 @@ pub struct Keeper<'a> {
     /// Whether the last write failed, and whether the last deletion did. Each is logged once.
     has_failed: [bool; 2],
     has_left_files: bool,
+    listing: Listing,
+}
+
+#[derive(Default)]
+struct Listing {
+    notes: BTreeMap<BatchId, Note>,
+    unread: Vec<BatchId>,
+    unusable: Vec<anyhow::Error>,
 }
 
 enum Outcome {
-    Listed(Vec<(BatchId, Note)>),
+    Listed(Option<Vec<(BatchId, Note)>>),
     Written(bool),
     Read(Option<BatchRead>),
     Released,
@@ -84,6 +94,7 @@ impl<'a> Keeper<'a> {
             in_former: BTreeSet::new(),
             has_failed: [false; 2],
             has_left_files: false,
+            listing: Listing::default(),
         }
     }
 
@@ -148,10 +159,18 @@ impl<'a> Keeper<'a> {
         }
     }
 
-    fn report(&self, outcome: Outcome, state: &mut SharedTapState) {
+    fn report(&mut self, outcome: Outcome, state: &mut SharedTapState) {
         match outcome {
             Outcome::Listed(left) => {
-                state.buffer.handle_listed(left);
+                if let batches @ 1.. = state.buffer.handle_listed(left, steady()) {
+                    tracing::error!(
+                        tap = self.shared.name,
+                        "the disk was too slow to list: {batches} waiting batches go to the spool"
+                    );
+                }
+                if !state.buffer.is_listing() {
+                    self.listing = Listing::default();
+                }
                 if let packets @ 1.. = state.buffer.inherited_packets() {
                     tracing::info!(
                         tap = self.shared.name,
@@ -171,36 +190,48 @@ impl<'a> Keeper<'a> {
         self.shared.changed.notify_all();
     }
 
-    fn list(&mut self) -> Vec<(BatchId, Note)> {
-        let (tap, mut left, mut unusable) = (&self.shared.name, Vec::new(), Vec::new());
-        for (index, folder) in [Some(&self.folder), self.former.as_ref()].into_iter().flatten().enumerate() {
-            let complain = |error: &_| tracing::error!(tap, "cannot list {}: {error}", folder.path.display());
-            for name in folder.list_waiting().inspect_err(complain).unwrap_or_default() {
-                let id = BatchId { from: name.from, to: name.to, feed: name.feed };
-                if id.feed == self.shared.hello.feed || left.binary_search_by_key(&id, |(id, _)| *id).is_ok()
-                {
-                    continue;
-                }
-                let path = folder.path_of(name);
-                match self.note_in(&path, id).with_context(|| path.display().to_string()) {
-                    Ok(note) => {
-                        left.insert(left.partition_point(|(other, _)| *other < id), (id, note));
-                        self.in_former.extend((index > 0).then_some(id));
-                    }
-                    // It has been answered since it was listed.
-                    Err(_) if !path.exists() => {}
-                    Err(error) => unusable.push(error),
-                }
+    /// `None` if its time has run out first. A note is read only once, so a second listing is quick.
+    fn list(&mut self) -> Option<Vec<(BatchId, Note)>> {
+        let began = Instant::now();
+        if self.listing.unread.is_empty() {
+            self.begin_listing();
+        }
+        while let Some(id) = self.listing.unread.pop() {
+            let path = self.folder_with(id).path_of(name_of(id));
+            match self.note_in(&path, id).with_context(|| path.display().to_string()) {
+                Ok(note) => _ = self.listing.notes.insert(id, note),
+                // It has been answered since it was listed.
+                Err(_) if !path.exists() => {}
+                Err(error) => self.listing.unusable.push(error),
+            }
+            if began.elapsed() > LIST_SLICE && !self.listing.unread.is_empty() {
+                return None;
             }
         }
+        let unusable = std::mem::take(&mut self.listing.unusable);
         if let Some(first) = unusable.first() {
+            let (tap, count) = (&self.shared.name, unusable.len());
             tracing::error!(
                 tap,
-                "{} waiting batches cannot be sent, and are left alone, such as {first:#}",
-                unusable.len()
+                "{count} waiting batches cannot be sent, and are left alone, such as {first:#}"
             );
         }
-        left
+        Some(self.listing.notes.clone().into_iter().collect())
+    }
+
+    fn begin_listing(&mut self) {
+        let (tap, feed) = (&self.shared.name, self.shared.hello.feed);
+        let ids_in = |folder: &Folder| {
+            let complain = |error: &_| tracing::error!(tap, "cannot list {}: {error}", folder.path.display());
+            let names = folder.list_waiting().inspect_err(complain).unwrap_or_default().into_iter();
+            let ids = names.map(|FileName { from, to, feed, .. }| BatchId { from, to, feed });
+            BTreeSet::from_iter(ids.filter(|id| id.feed != feed))
+        };
+        let mut ids = ids_in(&self.folder);
+        self.in_former = &self.former.as_ref().map(ids_in).unwrap_or_default() - &ids;
+        ids.extend(&self.in_former);
+        self.listing.notes.retain(|id, _| ids.remove(id));
+        self.listing.unread = ids.into_iter().collect();
     }
 
     fn note_in(&self, path: &Path, id: BatchId) -> anyhow::Result<Note> {

@@ -147,6 +147,12 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             }
         }
     }
+    // The agent that pushed a slice may take the tap back, and find the shard past it.
+    let is_doubted = |id| {
+        let mut acks =
+            world.agents.iter().flat_map(|agent| agent.acks.iter().map(move |ack| (agent.tap, ack)));
+        acks.any(|(tap, ack)| ack.is_doubtful && (tap, ack.step_start, ack.slice.shard) == id)
+    };
     for agent in &world.agents {
         let first = agent.pushed.iter().find(|batch| !batch.slices.is_empty());
         let began = first.map_or(CaptureTime::MAX, |batch| layout.floor(batch.to - MICROSECOND));
@@ -155,8 +161,8 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             let id = (agent.tap, ack.step_start, ack.slice.shard);
             let is_new = acknowledged.insert(id);
             match slices.get_mut(&id) {
-                Some((slice, must, true)) if is_new && **slice == ack.slice => {
-                    *must |= ack.step_start >= world.abandoned_before
+                Some((slice, must, may)) if is_new && **slice == ack.slice && (*may || is_doubted(id)) => {
+                    (*must, *may) = (ack.step_start >= world.abandoned_before, true);
                 }
                 _ => return Err(Violation::Miscounted(format!("{id:?} was inherited, and not awaited"))),
             }

@@ -50,7 +50,7 @@ fn packets(world: &World, status: AckStatus) -> u64 {
 fn assert_only_gap(world: &World, most: Micros) {
     let (seed, gaps) = (world.scenario.seed, [0, 1, 2].map(|tap| world.raft.cluster.gap(tap)));
     assert!(gaps[0] <= most && gaps[1..] == [Micros::ZERO; 2], "seed {seed}: {gaps:?}, not {most:?}");
-    assert!(world.give_ups.is_empty(), "seed {seed}");
+    assert!(world.give_ups.is_empty(), "seed {seed}: {:?}", world.give_ups);
     assert_eq!(packets(world, AckStatus::Dropped), 0, "seed {seed}");
     assert!(world.tap_disks.iter().all(|disk| disk.files.is_empty()), "seed {seed}");
 }
@@ -89,6 +89,19 @@ fn an_agent_that_is_killed_while_it_sends_from_its_disk_doubles_nothing() {
         let slow = |world: &mut World| world.tap_disks[0].delay = 100 * MILLISECOND;
         play(&scenario(2, 60, &[kill]), slow, |world| assert_only_gap(world, SECOND + 2 * LAST_SECONDS));
     }
+}
+
+#[test]
+fn a_disk_that_takes_half_a_minute_to_list_still_has_all_its_batches_sent() {
+    let slow = |world: &mut World| {
+        world.run_until(at(131)).unwrap();
+        world.tap_disks[0].delay = 300 * MILLISECOND;
+        world.run_until(at(170)).unwrap();
+        assert!(world.raft.cluster.lowest_position() < world.capture_time(at(30)), "it is still listing");
+        world.tap_disks[0].delay = Micros::ZERO;
+    };
+    let scenario = scenario(5, 120, &[fault(Kind::TapRestart, 130, 9)]);
+    play(&scenario, slow, |world| assert_only_gap(world, 9 * SECOND + LAST_SECONDS));
 }
 
 #[test]
@@ -190,7 +203,7 @@ fn a_disk_that_ends_a_long_hang_just_after_the_nodes_return_has_nothing_called_c
 
 #[test]
 fn an_agent_that_takes_its_tap_back_finds_its_files_delivered_by_the_other() {
-    play_seed(54);
+    [54, 818, 884, 1099, 1136].into_iter().for_each(play_seed);
 }
 
 #[test]

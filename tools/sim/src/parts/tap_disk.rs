@@ -15,6 +15,8 @@ pub struct TapDisk {
     pub delay: Micros,
     pub hangs_until: SteadyTime,
     pub is_full: bool,
+    /// How many notes the present listing has read.
+    listed: usize,
     /// The batch and the shard of every slice that has waited here.
     pub has_held: BTreeSet<(BatchId, u16)>,
     /// The times of the files that have been damaged.
@@ -56,7 +58,11 @@ impl TapDisk {
                     self.files.iter().filter(|(id, file)| id.feed != feed && file.unreadable.is_some());
                 let left =
                     others.map(|(&id, file)| (id, messages::decode(&file.note).expect("it was encoded")));
-                buffer.handle_listed(left.collect());
+                let left = Vec::from_iter(left);
+                // With a delay, each note takes a job of its own.
+                self.listed =
+                    if self.delay > Micros::ZERO && self.listed < left.len() { self.listed + 1 } else { 0 };
+                buffer.handle_listed((self.listed == 0).then_some(left), now);
             }
             DiskJob::Write(BatchWrite { id, note, slices, .. }) => {
                 if let Some(note) = note.filter(|_| !self.is_full) {

@@ -10,13 +10,21 @@ use super::{BatchId, BatchRead, DiskJob, Note, Running, Stored};
 use crate::spans::Spans;
 use crate::tap_buffer::{Ack, AckStatus, TapBuffer};
 
-/// A tap's watermark stands still while it lists its disk, so it goes on without the list after this long.
+/// A tap goes on without the list after this long. If the cluster has a backlog, it counts from the list's last progress.
 const LIST_WAIT: Micros = Micros::from_secs(10);
+/// A cluster that trails by this much has been away. That is more than `LIST_WAIT` and a commit.
+const BACKLOG: Micros = Micros::from_secs(20);
 
+/// The disk is listed twice: at the start, which warms it up during an outage, and once the feed is welcomed.
 #[derive(Default)]
 pub(super) struct Inheritance {
-    /// Since when it could have sent.
+    /// Since when it could have sent, or the list's last progress.
     ready_at: Option<SteadyTime>,
+    /// Set during a listing: whether that began after the welcome.
+    is_final: Option<bool>,
+    has_listed: bool,
+    /// The tap has gone on, so all that it finds goes to the spool.
+    pub is_late: bool,
 }
 
 /// A waiting batch that this feed does not send. It goes to the spool.
@@ -37,31 +45,52 @@ impl Stray {
 impl TapBuffer {
     pub(super) fn review_inheritance(&mut self, now: SteadyTime) {
         let is_ready = self.is_welcome_anywhere() && !self.is_provisional && self.lead_in.is_some();
-        self.disk.inheritance.take_if(|own| {
+        if let Some(own) = &mut self.disk.inheritance {
             own.ready_at = own.ready_at.or(is_ready.then_some(now));
-            own.ready_at.is_some_and(|ready_at| now >= ready_at + LIST_WAIT)
-        });
+            own.is_late |= own.ready_at.is_some_and(|ready_at| now >= ready_at + LIST_WAIT);
+        }
+    }
+
+    /// Whether the shards should wait for this tap's list. If they are punctual, they are past most of it.
+    pub(in crate::tap_buffer) fn is_cluster_behind(&self) -> bool {
+        self.committed() + BACKLOG < self.captured
     }
 
     pub(super) fn poll_list(&mut self, now: SteadyTime) -> Option<DiskJob> {
         self.review_inheritance(now);
-        self.disk.inheritance.as_ref()?.ready_at?;
+        let own = self.disk.inheritance.as_mut().filter(|own| own.ready_at.is_some() || !own.has_listed)?;
+        own.is_final.get_or_insert(own.ready_at.is_some());
         self.disk.running = Some(Running::List);
         Some(DiskJob::List)
     }
 
-    /// The batches must have this feed's sharding and step. A list that comes too late is left to the next agent.
-    pub fn handle_listed(&mut self, mut left: Vec<(BatchId, Note)>) {
+    /// `None` if the list is not complete yet. Its batches must have this feed's sharding and step.
+    /// Returns how many of them have come too late to be sent.
+    pub fn handle_listed(&mut self, left: Option<Vec<(BatchId, Note)>>, now: SteadyTime) -> usize {
         assert!(matches!(self.disk.running.take(), Some(Running::List)), "no list was asked for");
-        self.send_heartbeats();
-        if self.disk.inheritance.take().is_none() || left.is_empty() {
-            return;
+        let is_behind = self.is_cluster_behind();
+        let own = self.disk.inheritance.as_mut().expect("it has asked for the list");
+        own.ready_at = own.ready_at.map(|since| if is_behind { now } else { since });
+        let Some(left) = left else { return 0 };
+        own.has_listed = true;
+        if own.is_final.take() != Some(true) {
+            return 0;
         }
+        let (is_late, count) = (own.is_late, left.len());
+        self.disk.inheritance = None;
+        self.send_heartbeats();
+        if count > 0 {
+            self.inherit(left, is_late);
+        }
+        if is_late { count } else { 0 }
+    }
+
+    fn inherit(&mut self, mut left: Vec<(BatchId, Note)>, is_late: bool) {
         let cluster = self.roster.cluster();
-        let is_ours = |note: &Note| note.cluster.is_none_or(|own| Some(own) == cluster);
-        let began = self.yield_first_step(left.iter().filter(|(_, note)| is_ours(note)));
+        let may_send = |note: &Note| !is_late && note.cluster.is_none_or(|own| Some(own) == cluster);
+        let began = self.yield_first_step(left.iter().filter(|(_, note)| may_send(note)));
         let mut answered = vec![CaptureTime::ZERO; self.queues.len()];
-        for (_, note) in left.iter().filter(|(_, note)| is_ours(note)) {
+        for (_, note) in left.iter().filter(|(_, note)| may_send(note)) {
             answered.iter_mut().zip(note.shards()).for_each(|(time, own)| *time = own.committed.max(*time));
         }
         // In a takeover two agents write the same time, and a shard takes only one slice of it.
@@ -69,10 +98,10 @@ impl TapBuffer {
         let (mut last, mut sound) = (None::<BatchId>, vec![Spans::default(); self.queues.len()]);
         let mut earlier_gaps = Spans::default();
         for (id, note) in left {
-            let is_awaited = |shard: usize| !is_ours(&note) || answered[shard] < id.to;
+            let is_awaited = |shard: usize| !may_send(&note) || answered[shard] < id.to;
             let shards = (0..).zip(note.shards().take(self.queues.len()));
             let shards = shards.filter(|&(shard, own)| !own.is_settled && is_awaited(shard));
-            if !is_ours(&note) || id.to > began || last.is_some_and(|last| id.from < last.to) {
+            if !may_send(&note) || id.to > began || last.is_some_and(|last| id.from < last.to) {
                 let shards = shards.map(|(shard, _)| shard as u16).collect();
                 // No running agent needs a file from the future.
                 let stays_until = id.to.min(self.captured + MINUTE);

@@ -45,7 +45,8 @@ pub struct BatchId {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "one job runs at a time")]
 pub enum DiskJob {
-    /// Find the waiting batches of the tap's other feeds. Answer with [`TapBuffer::handle_listed`].
+    /// Go on finding the waiting batches of the tap's other feeds, or begin anew if the last list was complete. Answer
+    /// within a moment, with [`TapBuffer::handle_listed`].
     List,
     /// Store it, so that it outlasts a power cut. Answer with [`TapBuffer::handle_written`].
     Write(BatchWrite),
@@ -135,7 +136,7 @@ enum Running {
 impl Disk {
     /// Whether nothing may be sent yet, since an earlier agent's batches would have to go first.
     pub fn awaits_inheritance(&self) -> bool {
-        self.inheritance.is_some()
+        self.inheritance.as_ref().is_some_and(|own| !own.is_late)
     }
 
     fn pop_unwritten(&mut self) -> Option<Unwritten> {
@@ -159,6 +160,11 @@ impl TapBuffer {
     /// Whether a message to or from a node can give rise to a job. Otherwise only a batch or the time can.
     pub fn depends_on_disk(&self) -> bool {
         !(self.disk.stored.is_empty() && self.disk.strays.is_empty()) || self.disk.awaits_inheritance()
+    }
+
+    /// Whether it will ask for a [list](DiskJob::List) again.
+    pub fn is_listing(&self) -> bool {
+        self.disk.inheritance.is_some()
     }
 
     /// Whether batches wait on the disk, and no node is in reach.
@@ -194,14 +200,12 @@ impl TapBuffer {
         if self.disk.is_flushing {
             return self.poll_write(now);
         }
-        if let Some(job) = self.poll_list(now) {
-            return Some(job);
-        }
+        let read = |buffer: &mut TapBuffer| buffer.poll_read(is_spool_idle).or_else(|| buffer.poll_list(now));
         self.disk.reads_next ^= true;
         if self.disk.reads_next {
-            self.poll_read(is_spool_idle).or_else(|| self.poll_write(now))
+            read(self).or_else(|| self.poll_write(now))
         } else {
-            self.poll_write(now).or_else(|| self.poll_read(is_spool_idle))
+            self.poll_write(now).or_else(|| read(self))
         }
     }
 

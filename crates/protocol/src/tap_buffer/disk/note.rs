@@ -54,7 +54,9 @@ impl TapBuffer {
     pub(super) fn note_on(&self, batch: &Batch, slices: &[Slice]) -> Note {
         let (span, step_start) = (batch.from..batch.to, self.step_of(batch.to - MICROSECOND));
         // A successor learns only later where its slices meet its predecessor's, and whether they fit there.
-        let seam = batch.from..batch.from + u64::from(self.awaits_seam()) * MICROSECOND;
+        // While no node answers, they cannot meet yet.
+        let may_meet = self.sessions.iter().any(Option::is_some) || batch.movable.digest != 0;
+        let seam = batch.from..batch.from + u64::from(self.awaits_seam() && may_meet) * MICROSECOND;
         let mut shards = Vec::<(u16, ShardNote)>::new();
         for (shard, queue) in (0..).zip(&self.queues) {
             let is_in_file = slices.binary_search_by_key(&shard, |slice| slice.shard).is_ok();

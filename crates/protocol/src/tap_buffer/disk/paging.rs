@@ -46,6 +46,14 @@ impl TapBuffer {
         self.held_bytes > self.capacity.bytes / 2
     }
 
+    /// Whether one of these shards can be read on only once the cluster has answered, which is no lag of the tap's own.
+    pub(in crate::tap_buffer) fn lacks_room_to_read(&self, shards: &[ShardId]) -> bool {
+        let waits = |queue: &ShardQueue| {
+            queue.awaits_disk() && queue.oldest().is_some_and(|oldest| oldest < queue.sent)
+        };
+        self.is_memory_short() && shards.iter().any(|shard| waits(&self.queues[shard.index()]))
+    }
+
     fn read_ahead(&self) -> Micros {
         if self.is_memory_short() { Micros::ZERO } else { STEPS_AHEAD * self.hello.step }
     }

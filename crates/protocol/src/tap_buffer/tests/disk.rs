@@ -28,7 +28,10 @@ fn serve(buffer: &mut TapBuffer, files: &mut Files) {
         match job {
             DiskJob::List => {
                 let others = files.values().filter(|file| file.id.feed != buffer.hello.feed);
-                buffer.handle_listed(others.map(|file| (file.id, file.note.clone().unwrap())).collect());
+                buffer.handle_listed(
+                    Some(others.map(|file| (file.id, file.note.clone().unwrap())).collect()),
+                    now,
+                );
             }
             DiskJob::Write(write) => {
                 files.insert(write.id, write);
