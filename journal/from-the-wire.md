@@ -1,6 +1,6 @@
 # From the wire to the sink
 
-**The aim was 7 times 0.8.0's packets per CPU-second, and 5 at least. It is missed: the figure is 4.0.** Plain `bench` was to gain 5%, and lost 13%.
+**The aim was 7 times 0.8.0's packets per CPU-second, and 5 at least. It is missed: the figure is [4.6](#a-second-look).** Plain `bench` was to gain 5%, and lost 9%.
 
 ## Problem
 `bench` left out capture, which was four fifths of the cost. A veth receives inside its sender's system call, and these kernels do not account for softirqs apart.
@@ -73,3 +73,33 @@ They were tried on 167ff947, and the patches in [`experiments/data-path`](experi
 | A byte codec, `2-format-4.patch` | 0.81 to 0.92; `bench` 1.11 times | 7.7 B on the wire for 3.9 |
 | Fewer RTT samples, `fewer-samples.patch` | 0.99 | Worse RTTs |
 | Certificates for clean keys; analysis every 10 s; no deltas | bounds of 0.80, 0.76, 0.86 | Each is about 1.1 times in `bench`. Only a fifth of a worker's time goes by the packet |
+
+## A second look
+Alternating runs of 20 s on the EPYC. The host kept the machine waiting most in the second pair.
+
+| ns a packet | 0.8.0 | de40991e |
+|---|---|---|
+| kernel's capture | 1,821, 1,889, 1,791 | 174, 188, 171 |
+| agents | 327, 312, 284 | 128, 146, 127 |
+| nodes | 200, 201, 186 | 199, 239, 204 |
+| **M packets per CPU-second** | 0.43, 0.42, 0.44 | **1.98, 1.73, 1.98** |
+| plain `bench` of 6142609f, M, side by side | 4.46, 4.51, 4.54 | 4.10, 4.09, 4.15 |
+
+In one run of one tap, the kernel's share was 0.094 of 0.8.0's for plain frames, 0.098 with a tag, 0.112 under MPLS and 0.114 in GTP-U.
+A gate that does nothing costs 30 ns there, the clock 60, the length's helper 30 and the copy 35. So half of the kernel's part is its floor.
+
+| change | by itself, in ns | kept |
+|---|---|---|
+| XDP's usual path in a line, and short frames kept whole | plain 184 → 176; VLAN 190 → 158; MPLS 215 → 189; GTP-U 238 → 196 | yes |
+| Waking every 9 ms only to look at the lanes' heads | agents about 180 → 153, on different days | replaced |
+| Rounds of 100 ms, which a flood ends | agents 153 → 131 | yes |
+| Merging straight from a lane's entries | about 5 by the profile; 127, 127 for 144, 129 | yes |
+| A mirror's tunnel read in a line, no search for its sources, no sort | ERSPAN 621 → 435, VXLAN 487 → 374, on different days | yes |
+| The watch on both ways gets fields, not a copy of the packet | a tap 483 → 464 instructions | yes |
+| [A frame's length by comparisons](experiments/xdp-length-search.patch) | 196 → 203 | no |
+| [No helper for short or full frames](experiments/xdp-no-length-helper.patch), on f7af970b | 142 → 140 | no |
+| Sealing on the tap's own thread, or on one other | 146 to 152 for 150, 156 | no |
+
+The first patch was made on an unpublished trial of the first row. Both show that added branches cost what the helper does.
+
+**Open:** with 14 taps in VXLAN at the default rate, every record is partial and the check fails. The rig gives all ports one Ethernet address, and the gate knows only eight of the host's IP addresses, so six ports probably pass everything up the stack. That is not confirmed.
