@@ -32,6 +32,9 @@ The first costs nothing for a packet and adds no connection state, so every prom
   that a quiet minute's loss became the worst minute of another link. Declared taps now stay unless they are shown to be farther.
 - **An inside leg needs an inside tap.** That tells reused private ranges apart, and spares declaring caches that are reached before the tap.
   A wrong guess: that a lacking inside leg always shows in the row it harms. Its group passed for 0% asymmetric, so all groups' paths are now null then.
+- **Balanced legs can still be blind.** An independent tester, a model, let one side see only one direction. The legs balanced, and the NAT was charged 924 segments for 94,
+  or the total went to −793. Each row now also keeps the packets of legs that lack a direction, and the repeats that a leg cannot place. The same tester showed that a
+  pool with an address left out looks like bypass traffic and counts its connections twice, so the count is null then too.
 - **A third column.** `nat_end` says which end is rewritten, so that no reader needs the declarations.
 - **Retried SYNs made a tap dark.** Behind a NAT without ports, two of them passed for connections in mid-flight when the lab's traffic thinned out. It now takes five.
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_export::summary::{
-    Aggregate, Count, LinkStats, Merge, NatDoubt, NatLink, Scope, Summary, TrafficSums, Unpaired, is_much,
+    Aggregate, Count, LinkStats, Merge, NatDoubt, NatLink, Scope, Summary, Unpaired, is_much,
 };
 use crosstap_record::{Leg, Nat};
 
@@ -29,21 +29,6 @@ const OF_PATHS: [&str; 9] = [
     "asymmetric_max_pct",
     "maybe_one_way",
     "maybe_no_reply",
-];
-const OF_TRAFFIC: [&str; 13] = [
-    "packets",
-    "all_packets",
-    "bytes",
-    "retransmissions",
-    "retransmitted_pct",
-    "spurious",
-    "reordered",
-    "lost_before_tap",
-    "lost_between_taps",
-    "lost_after_tap",
-    "capture_gaps",
-    "capture_gap_bytes",
-    "left_out_packets",
 ];
 
 /// What a summary says of NATs, once it is whole.
@@ -92,6 +77,16 @@ impl Nats {
     }
 }
 
+/// The columns that say where loss happened, from the sums of both legs.
+const OF_PLACES: [&str; 2] = ["lost_between_taps", "lost_after_tap"];
+
+fn is_misplaced(row: &Aggregate, column: &str) -> bool {
+    OF_PLACES.contains(&column) && {
+        let misplaced = row.misplaced_loss();
+        is_much(misplaced, row.traffic.sum(column).unwrap_or(0).saturating_sub(misplaced))
+    }
+}
+
 fn percent(ratio: Option<f64>) -> Value {
     ratio.map_or(Value::Null, |ratio| Value::Decimal(100.0 * ratio))
 }
@@ -103,17 +98,10 @@ impl View<'_> {
         if row.legs.is_none() && !lacks_paths {
             return;
         }
-        // Loss between taps is a difference of two legs' sums, and a gap seldom leaves out both.
-        let size = |sums: &TrafficSums, column| sums.signed_sum(column).map_or(0, |sum| sum.0.unsigned_abs());
-        let left_out = size(&row.left_out_traffic, "lost_between_taps")
-            .max(size(&row.left_out_traffic, "lost_after_tap"));
-        let is_uneven = row.legs.is_some() && is_much(left_out, size(&row.traffic, "lost_between_taps"));
-        let is_unknown = |column: &str| match row.unpaired() {
-            Some(Leg::Inside) => !(column.contains("rtt_") || ["asn", "partial"].contains(&column)),
-            Some(Leg::Outside) => OF_PATHS.contains(&column) || OF_TRAFFIC.contains(&column),
-            None => {
-                (lacks_paths && OF_PATHS.contains(&column)) || (is_uneven && column == "lost_between_taps")
-            }
+        let is_unpaired = row.unpaired().is_some();
+        let is_unknown = |column: &str| match is_unpaired {
+            true => !(column.contains("rtt_") || ["asn", "partial"].contains(&column)),
+            false => (lacks_paths && OF_PATHS.contains(&column)) || is_misplaced(row, column),
         };
         let figures =
             cells.iter_mut().filter(|(_, value)| matches!(value, Value::Number(_) | Value::Decimal(_)));
@@ -168,8 +156,8 @@ impl View<'_> {
                 }
                 Some(NatDoubt::MissedPackets) if is_shown => {
                     notes.insert(format!(
-                        "What NAT {nat} drops is a difference between its two sides. It is null where gaps, mirrors or \
-                         unpaired legs may explain over a tenth of it."
+                        "What NAT {nat} drops is a difference between its two sides. It is null where gaps, mirrors, \
+                         unpaired legs or a side that sees one direction may explain over a tenth of it."
                     ));
                 }
                 _ => {}
@@ -178,11 +166,22 @@ impl View<'_> {
         notes.extend(
             unexplained.into_iter().map(|side| unpaired_note("In some rows a NAT's legs do not pair", side)),
         );
+        if self.kind == ReportKind::Loss
+            && rows.iter().any(|row| {
+                row.unpaired().is_none() && OF_PLACES.iter().any(|column| is_misplaced(row, column))
+            })
+        {
+            notes.insert(
+                "Whether loss lies in a NAT or beyond it is a difference between its two sides. It is null where gaps, \
+                 mirrors or a side that sees one direction may explain over a tenth of it."
+                    .into(),
+            );
+        }
         if self.kind == ReportKind::Asymmetry && rows.iter().any(|row| row.has_half_known_paths()) {
             notes.insert(
                 "A subscriber's path beyond a NAT is known only for groups, from a sample of paired legs. It is null where \
                  that has under 30 pairs of many connections, or where under 99% pair, as behind a NAT that rewrites \
-                 sequence numbers."
+                 sequence numbers. No row has paths if its inside taps see one direction."
                     .into(),
             );
         }
@@ -211,7 +210,7 @@ fn unpaired_note(start: &str, side: Unpaired) -> String {
         }
     };
     format!(
-        "{start}: over 1% of the traffic has no {} leg, so the figures that need it are null. {advice}.",
+        "{start}: over 1% of the traffic has no {} leg in one direction or both, so counts and rates are null. {advice}.",
         side.as_str()
     )
 }

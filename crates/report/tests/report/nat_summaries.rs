@@ -239,11 +239,11 @@ async fn legs_whose_roles_are_turned_count_as_the_others_do() {
 }
 
 #[tokio::test]
-async fn traffic_that_bypasses_the_nat_makes_null_only_what_needs_its_outside_leg() {
+async fn traffic_that_bypasses_the_nat_makes_null_the_rows_that_have_it() {
     let fixture = sink_of(100, |number, _| [true, number % 4 != 0]).await;
     assert_eq!(
         ask(&fixture, ReportKind::Loss, "--by total", LOSS).await,
-        json!([[100, null, null, null, null, null]])
+        json!([[null, null, null, null, null, null]])
     );
     assert_eq!(
         ask(&fixture, ReportKind::Links, INBOUND, "lost_between_taps lost_pct paired_pct").await,
@@ -270,7 +270,7 @@ async fn one_small_server_that_bypasses_the_nat_has_null_figures_and_the_others_
     .await;
     let servers =
         ask(&fixture, ReportKind::Loss, "--by server --limit 2", "server connections retransmissions").await;
-    assert_eq!(servers, json!([["198.51.100.1", 5, null], ["192.0.2.1", 249, 1494]]));
+    assert_eq!(servers, json!([["198.51.100.1", null, null], ["192.0.2.1", 249, 1494]]));
     assert!(notes(&fixture, ReportKind::Loss, "--by server").await.contains("no outside leg"));
 }
 
@@ -325,6 +325,36 @@ async fn a_gap_on_one_side_is_not_charged_to_the_nat() {
         json!([[91, 9, null]])
     );
     assert!(notes(&fixture, ReportKind::Links, "").await.contains("What NAT cgn drops"));
+}
+
+#[tokio::test]
+async fn a_side_that_sees_one_direction_places_no_loss_by_what_it_lacks() {
+    // The leg, the direction that it lacks in every fifth connection, and then the total's and the inbound link's figures.
+    for (leg, lacks_s2c, total, link) in [
+        (0, true, json!([[600, null, null]]), json!([[null]])),
+        (0, false, json!([[null, null, null]]), json!([[null]])),
+        (1, true, json!([[null, null, null]]), json!([[null]])),
+        (1, false, json!([[600, null, null]]), json!([[200]])),
+    ] {
+        let fixture = sink_of(100, |number, legs| {
+            if let (1, Record { c2s, s2c, path, .. }) = (number % 5, &mut legs[leg]) {
+                let [unseen, seen] = if lacks_s2c { [s2c, c2s] } else { [c2s, s2c] };
+                (*unseen, *path) = (Direction::default(), Path::OneWay);
+                seen.lost_after_tap.take_if(|lost| *lost > 0);
+            }
+            BOTH
+        })
+        .await;
+        let found =
+            ask(&fixture, ReportKind::Loss, "--by total", "retransmissions lost_between_taps lost_after_tap")
+                .await;
+        assert_eq!(
+            [found, ask(&fixture, ReportKind::Links, INBOUND, "lost_between_taps").await],
+            [total, link],
+            "{leg} {lacks_s2c}"
+        );
+        assert!(notes(&fixture, ReportKind::Loss, "--by total").await.contains("NAT"));
+    }
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use crosstap_record::Leg;
 use serde::{Deserialize, Serialize};
 
-use super::{INBOUND, OUTBOUND};
+use super::{INBOUND, MIRROR_FACTOR, OUTBOUND};
 use crate::summary::{Aggregate, Count, Merge};
 
 /// Legs may differ by one part in so many. They do at the ends of a range, and where a mirror loses packets.
@@ -20,6 +20,16 @@ pub struct LegBalance {
     pub(super) asymmetric: [Count; 2],
     /// Established inside legs whose outside legs belong to other rows, so that their path is only half known.
     pub(super) half_known_paths: Count,
+    /// The established inside legs that lack a direction, which their outside legs may have.
+    pub(super) one_way_inside: Count,
+    /// By leg, and then outbound and inbound: the packets of the legs that lack that direction.
+    pub(super) blind_packets: [[Count; 2]; 2],
+    /// By leg: all packets that enter the NAT.
+    pub(super) entering_packets: [Count; 2],
+    /// Bytes that arrived, and that a leg's taps did not show.
+    pub(super) gap_bytes: Count,
+    /// Repeats of which a leg cannot tell whether they were lost after its taps.
+    pub(super) unplaced: Count,
 }
 
 /// The side of which a row lacks legs.
@@ -31,21 +41,25 @@ impl Merge for LegBalance {
         self.unpaired.merge(&other.unpaired);
         for at in 0..2 {
             self.surplus_bytes[at].merge(&other.surplus_bytes[at]);
+            self.entering_packets[at].merge(&other.entering_packets[at]);
             self.asymmetric[at].merge(&other.asymmetric[at]);
         }
         self.half_known_paths.merge(&other.half_known_paths);
+        self.one_way_inside.merge(&other.one_way_inside);
+        let blind = self.blind_packets.as_flattened_mut().iter_mut().zip(other.blind_packets.as_flattened());
+        blind.for_each(|(own, other)| own.merge(other));
+        self.gap_bytes.merge(&other.gap_bytes);
+        self.unplaced.merge(&other.unplaced);
     }
 }
 
 impl LegBalance {
     /// The side that lacks legs, among so many established `connections` with so many `bytes`.
     pub(super) fn lacking(&self, connections: u64, bytes: u64) -> Option<Unpaired> {
-        let is_much =
-            |part: i64, whole: u64| part.saturating_mul(TOLERATED) > whole.try_into().unwrap_or(i64::MAX);
         // One connection may have begun on both sides of a minute's end.
         let lacks = |connections_over: i64, way: usize| {
-            is_much(connections_over.saturating_sub(1), connections)
-                || is_much(self.surplus_bytes[way].0, bytes)
+            exceeds(connections_over.saturating_sub(1), connections)
+                || exceeds(self.surplus_bytes[way].0, bytes)
         };
         if lacks(self.unpaired.0.saturating_neg(), OUTBOUND) {
             Some(Leg::Inside)
@@ -55,17 +69,51 @@ impl LegBalance {
     }
 }
 
+fn exceeds(part: i64, whole: u64) -> bool {
+    part.saturating_mul(TOLERATED) > whole.try_into().unwrap_or(i64::MAX)
+}
+
 impl Aggregate {
     /// The side of a NAT whose legs the row lacks. The figures that come from that side are then wrong.
     pub fn unpaired(&self) -> Option<Unpaired> {
         let legs = self.legs.as_ref()?;
-        let bytes = [&self.traffic, &self.left_out_traffic].map(|sums| sums.sum("bytes").unwrap_or(0));
-        legs.lacking(self.established.all(), bytes[0].saturating_add(bytes[1]))
+        // A direction's traffic is lacking if only the side that it enters by is blind to it.
+        let is_blind = |way: usize| {
+            let [entering, leaving] = [way, 1 - way].map(|leg| legs.blind_packets[leg][way].0);
+            exceeds(entering.saturating_sub(leaving), self.all("packets"))
+        };
+        let blind =
+            [(OUTBOUND, Leg::Inside), (INBOUND, Leg::Outside)].into_iter().find(|&(way, _)| is_blind(way));
+        legs.lacking(self.established.all(), self.all("bytes")).or(blind.map(|(_, side)| side))
+    }
+
+    /// About how much loss may be wrongly between the taps or after them. That is a difference of two legs' sums, so it needs
+    /// both to be whole, and to have both directions.
+    pub fn misplaced_loss(&self) -> u64 {
+        let Some(legs) = &self.legs else { return 0 };
+        let [used, left_out] = [&self.traffic, &self.left_out_traffic].map(|sums| {
+            ["lost_between_taps", "lost_after_tap"]
+                .map(|column| sums.signed_sum(column).map_or(0, |sum| sum.0.unsigned_abs()))
+        });
+        let share = |part: Count, whole: u64| part.get() as f64 / whole.max(1) as f64;
+        let blind = |leg: usize| share(legs.blind_packets[leg][1 - leg], legs.entering_packets[leg].get());
+        let unseen = blind(0).max(blind(1)) + MIRROR_FACTOR * share(legs.gap_bytes, self.all("bytes"));
+        let hidden = (used[0].saturating_add(used[1]) as f64 * unseen).round() as u64;
+        hidden.saturating_add(legs.unplaced.get()).saturating_add(left_out[0].max(left_out[1]))
     }
 
     /// Whether the row has inside legs whose paths beyond the NAT are unknown.
     pub fn has_half_known_paths(&self) -> bool {
-        self.legs.as_ref().is_some_and(|legs| legs.half_known_paths.0 > 0)
+        self.legs.as_ref().is_some_and(|legs| {
+            legs.half_known_paths.0 > 0 || exceeds(legs.one_way_inside.0, self.established.all())
+        })
+    }
+
+    /// A sum of traffic, used or not.
+    fn all(&self, column: &str) -> u64 {
+        let [used, left_out] =
+            [&self.traffic, &self.left_out_traffic].map(|sums| sums.sum(column).unwrap_or(0));
+        used.saturating_add(left_out)
     }
 
     /// The most connections that count as asymmetric twice, once for each leg.

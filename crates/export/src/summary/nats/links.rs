@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crosstap_record::Leg;
 
 use super::sums::Way;
-use super::{INBOUND, NatSums, NatTap, OUTBOUND, Unpaired};
+use super::{INBOUND, MIRROR_FACTOR, NatSums, NatTap, OUTBOUND, Unpaired};
 use crate::summary::{Count, NO_NAME, NameId, Summary, is_much};
 
 /// A tap that is nearest for under this fraction of another's packets has only seen what died on its way to the NAT.
@@ -87,16 +87,19 @@ impl Summary {
         let unpaired = ratio(sums.balance.unpaired.0.unsigned_abs().saturating_sub(1), connections);
         [OUTBOUND, INBOUND].map(|way| {
             let [up, down] = [way, 1 - way].map(|leg| &sums.ways[leg][way]);
+            let blind = |leg: usize| {
+                ratio(sums.balance.blind_packets[leg][way].get(), sums.ways[leg][1 - way].all_packets.get())
+            };
             let unseen = match self.tables.pauses.has_spans() {
                 true => 1.0,
                 false => {
                     unpaired
                         + ratio(sums.balance.surplus_bytes[way].get(), down.bytes.get())
+                        + blind(0).max(blind(1))
                         + up.unseen(lacks_tap)
                         + down.unseen(lacks_tap)
                 }
             };
-            // A mirror hides a repeat if it misses either of its two transmissions.
             let mirrored = ratio(up.gap_bytes.get().saturating_add(down.gap_bytes.get()), up.bytes.get())
                 + ratio(missed_bytes, bytes);
             let known = |entered: i64, left: i64, missed: f64| {
@@ -106,7 +109,11 @@ impl Summary {
                 (is_sound && !is_much(doubted, lost.max(0).cast_unsigned())).then_some(lost)
             };
             let [entered, left] = [up, down].map(|own| own.repeats.0.saturating_sub(own.syn_repeats.0));
-            let lost = known(entered.saturating_sub(up.lost_between_taps.0), left, unseen + 2.0 * mirrored);
+            let lost = known(
+                entered.saturating_sub(up.lost_between_taps.0),
+                left,
+                unseen + MIRROR_FACTOR * mirrored,
+            );
             let [entered, left] = [up, down].map(|own| own.failed_syns.0.saturating_add(own.syn_repeats.0));
             let dropped_syns = known(entered, left, unseen + mirrored);
             NatLink {

@@ -21,3 +21,5 @@ pub use undeclared::NatFinder;
 /// Positions of the two directions at a NAT.
 const OUTBOUND: usize = 0;
 const INBOUND: usize = 1;
+/// A mirror hides a repeat if it misses either of its two transmissions, and by chance may do so twice as often.
+const MIRROR_FACTOR: f64 = 4.0;

@@ -47,6 +47,8 @@ impl<'a> LegBooking<'a> {
                 balance.unpaired = Count(if is_inside { sign } else { -sign });
                 balance.asymmetric[leg.leg as usize] =
                     Count(sign * i64::from(opening.path == Path::Asymmetric));
+                let is_one_way = is_inside && opening.path == Path::OneWay && !opening.may_be_two_way;
+                balance.one_way_inside = Count(sign * i64::from(is_one_way));
             }
         }
         if !is_inside {
@@ -57,6 +59,10 @@ impl<'a> LegBooking<'a> {
         balance.surplus_bytes[leg.leg as usize] =
             Count(-entering[Traffic::BYTES].saturating_add(entering[Traffic::GAP_BYTES]));
         balance.surplus_bytes[1 - leg.leg as usize] = Count(leaving[Traffic::BYTES]);
+        if !whole.is_attempt && whole.scope != Some(PartialScope::OwnTaps) {
+            balance.entering_packets[leg.leg as usize] = Count(entering[Traffic::PACKETS]);
+            balance.add_unseen(whole, leg);
+        }
         // What was lost after the upstream leg's taps was lost between taps, unless the downstream leg has it too.
         move_loss(&mut share.traffic[enters], &whole.traffic[enters], -1);
         share.traffic[1 - enters] = Traffic::default();
@@ -88,7 +94,11 @@ impl<'a> LegBooking<'a> {
         match part {
             Part::Share if self.balance != LegBalance::default() => row.add_legs(&self.balance),
             Part::Subscriber if self.whole.scope != Some(PartialScope::OwnTaps) => {
-                row.add_legs(&LegBalance { half_known_paths: self.balance.unpaired, ..LegBalance::default() })
+                row.add_legs(&LegBalance {
+                    half_known_paths: self.balance.unpaired,
+                    one_way_inside: self.balance.one_way_inside,
+                    ..LegBalance::default()
+                })
             }
             _ => {}
         }
@@ -159,6 +169,24 @@ impl<'a> LegBooking<'a> {
 
     pub(super) fn balance(&self) -> &LegBalance {
         &self.balance
+    }
+}
+
+impl LegBalance {
+    #[inline]
+    fn add_unseen(&mut self, booking: &Booking, leg: NatLeg) {
+        for (at, Traffic { counts, known, .. }) in booking.traffic.iter().enumerate() {
+            self.gap_bytes.add(counts[Traffic::GAP_BYTES]);
+            if [&booking.record.s2c, &booking.record.c2s][at].taps.is_empty() {
+                self.blind_packets[leg.leg as usize][1 ^ at ^ leg.end as usize].add(counts[Traffic::PACKETS]);
+            }
+            if known >> Traffic::LOST_AFTER_TAP & 1 == 0 {
+                let placed = [Traffic::LOST_BEFORE_TAP, Traffic::LOST_BETWEEN_TAPS, Traffic::LOST_AFTER_TAP];
+                self.unplaced.add(placed.iter().fold(counts[Traffic::RETRANSMISSIONS], |rest, &cause| {
+                    rest.saturating_sub(counts[cause])
+                }));
+            }
+        }
     }
 }
 
