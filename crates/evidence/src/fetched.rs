@@ -127,7 +127,10 @@ impl Fetched {
     pub fn missing(&self) -> Vec<String> {
         let wanted = |name: &str, coverage: Option<&Coverage>| {
             let mut times = self.selection.times_of_taps().get(name).cloned().unwrap_or_default();
-            self.window_at(coverage).into_iter().for_each(|window| times.insert(window));
+            let until = self.selection.retired.get(name).copied().unwrap_or(CaptureTime::MAX);
+            if let Some(window) = self.window_at(coverage) {
+                times.insert(window.start..window.end.min(until).max(window.start));
+            }
             times
         };
         [self.selection.doubts.clone(), self.missing_of(wanted)].concat()
@@ -151,18 +154,23 @@ impl Fetched {
         taps_by_lack.into_iter().map(line).collect()
     }
 
-    /// A range without a start begins at each tap with what it keeps, or with the first packet that any tap has.
+    /// A range without a start begins at each tap with what it keeps, or with the first packet that any tap has. At
+    /// one that keeps nothing, it begins with what any other keeps.
     fn window_at(&self, coverage: Option<&Coverage>) -> Option<Range<CaptureTime>> {
         let (window, is_open) =
             (self.selection.window()?, self.selection.filter.as_ref()?.time.from.is_none());
-        let starts = coverage.and_then(whole_from).filter(|_| is_open);
+        let starts = coverage.and_then(whole_from).or_else(|| self.whole_starts().min()).filter(|_| is_open);
         Some(starts.map_or(window.start, |start| start.min(self.first_packet.unwrap_or(start)))..window.end)
     }
 
     /// If the range has no start: from when on all taps that answered keep their packets.
     pub fn open_start(&self) -> Option<CaptureTime> {
         self.selection.filter.as_ref().filter(|filter| filter.time.from.is_none())?;
-        self.taps.iter().filter_map(|(_, answer)| whole_from(&answer.as_ref().ok()?.coverage)).max()
+        self.whole_starts().max()
+    }
+
+    fn whole_starts(&self) -> impl Iterator<Item = CaptureTime> {
+        self.taps.iter().filter_map(|(_, answer)| whole_from(&answer.as_ref().ok()?.coverage))
     }
 }
 

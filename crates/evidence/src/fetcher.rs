@@ -9,7 +9,7 @@ use crosstap_protocol::messages;
 use crosstap_protocol::packets::{
     Admission, AnswerPart, DISK_TIME, MAX_PART_BYTES, PacketRequest, Question, RelayedPart,
 };
-use crosstap_protocol::status::{NodeStatus, Status, TapState};
+use crosstap_protocol::status::{NodeStatus, Status, TapState, TapStatus};
 use crosstap_timing::{CaptureTime, Micros};
 use tokio::time::timeout;
 
@@ -59,8 +59,10 @@ impl Fetcher {
         let open_end = selection.close(written_until(&status));
         if let Some(window) = selection.window() {
             ensure!(!window.is_empty(), "the taps have delivered nothing of that time yet");
-            let in_service = status.taps.iter().filter(|tap| tap.state != TapState::Retired);
-            taps.extend(in_service.map(|tap| tap.name.clone()));
+            let has_served = |tap: &&TapStatus| tap.retired_at.is_none() || tap.feed.is_some();
+            taps.extend(status.taps.iter().filter(has_served).map(|tap| tap.name.clone()));
+            selection.retired =
+                status.taps.iter().filter_map(|tap| Some((tap.name.clone(), tap.retired_at?))).collect();
         }
         let question = selection.question(user, most_packets);
         let mut answers = Answers { unanswered: taps, ..Answers::default() };

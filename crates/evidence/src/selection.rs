@@ -74,6 +74,8 @@ pub struct Selection {
     pub(crate) filter: Option<RecordFilter>,
     times_of_keys: BTreeMap<FlowKey, Spans>,
     times_of_taps: BTreeMap<String, Spans>,
+    /// The filter asks these taps only for the time before their retirement.
+    pub(crate) retired: BTreeMap<String, CaptureTime>,
     /// By each leg of a connection, its first.
     pub(crate) first_legs: BTreeMap<FlowKey, FlowKey>,
     /// Legs of a NAT whose other leg is unknown.

@@ -271,6 +271,9 @@ pub struct TapStatus {
     /// What its agent takes off its stamps, or is slewing towards. Only a capturing one has it.
     #[serde(default, rename = "clock_correction_us")]
     pub clock_correction: Option<SignedMicros>,
+    /// If it is retired, the capture time at which its service ended.
+    #[serde(default, rename = "retired_at_us")]
+    pub retired_at: Option<CaptureTime>,
 }
 
 impl TapStatus {

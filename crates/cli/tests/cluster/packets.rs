@@ -191,6 +191,12 @@ fn fetched_packets_give_the_clusters_counts_and_missing_taps_and_times_are_named
     let text =
         fail_with(&mut network.packets("--address 10.0.0.3 --out some.pcapng"), "tap near: no packets");
     assert!(text.contains("12 packets") && !text.contains("tap far"), "{text}");
+
+    // A retired tap is missed only for its time of service.
+    succeed(&mut network.rig.command("admin retire-tap near"));
+    fail_with(&mut network.packets("--address 10.0.0.3 --out some.pcapng"), "tap near: no packets");
+    let mut recent = network.packets("--address 10.0.0.3 --from 5s --out some.pcapng");
+    wait_for("a time after the retirement", || recent.output().unwrap().status.success().then_some(()));
 }
 
 #[test]

@@ -133,6 +133,7 @@ impl Node {
                 dark,
                 clock_offset: self.clock_offset(id).filter(|_| !tap.retired),
                 clock_correction: self.applied_correction(id).map(|own| own.target),
+                retired_at: tap.retired.then_some(tap.given_up),
             }
         });
         let lost_shards = cluster.shards().map(|(id, _)| id).filter(|&id| census.is_shard_lost(id));
