@@ -61,6 +61,7 @@ A worker's instructions, by callgrind, in the replay of `.ci/count-instructions.
 | `nat=50%`, 14 NATs | Declaring them, at first | +2.84% |
 | | With a bitmap of /12s before the search for an address | +2.50% |
 | | With the two gains above, which help the undeclared run more | +2.55% |
+| | With what legs cannot see, and a tracker that has got quicker | +2.69% |
 
 A tap's instructions do not depend on a declaration. Most of the rest is that a leg is added twice: whole to its taps' rows, and as a share to the others.
 
