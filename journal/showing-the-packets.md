@@ -26,6 +26,9 @@ It rebuilt IPv4 headers from slices with a script, and read them with tshark 4.0
 | The MSS's upper bits | Nothing for a lone SYN, but old slices with a jumbo MSS would be misread, so a new format too | not built |
 | The end of the SACK block, which a SYN does not use | No new format. A SYN takes the codec's path for rare fields, at 3 to 6 bytes (calculated) | chosen |
 
+On `bench`'s traffic at a thousandth of full load, a packet took 3.93 bytes on the wire instead of 3.91. A replay's instructions were 0.4% and 0.5%
+above the figures that CI expected for the tap and the worker.
+
 The catch is that the hashes by which copies are matched take in that field. Linux sends the scale as a SYN's last option, so a VLAN tag
 can push it past the snap length in one copy and not in the other, and some firewalls strip it. Those hashes now take the field only
 under a SACK. A test of whole records could not be made to fail without that, since a SYN's copies are mostly matched by its number.
@@ -85,3 +88,5 @@ What was wrong at first:
   the evidence, in acknowledged segments that the tap lacks.
 - Drops that a pipe reports late did not reach batches that were on the disk already, so their time passed for whole. The agent now writes
   an empty file for such a gap. A lost direction gets none: the tap only suspects it, and a changed route would mark the tap for good.
+- The same model found a stall timed from the first kept packet, not from the connection's start, and a retired tap that was left out of
+  an answer without a word. `status` now gives the time of a tap's retirement for that.
