@@ -27,7 +27,7 @@ One shard of full load, 140 taps, a stall of 20 s, in a model. Cells give one ta
 | With half of the taps or more behind, it goes only as far as the deadlines demand | The node may be the one that is cut off. It is fenced before it has marked anything |
 | A tap's backlog is not lost time while most taps have one, or while commits trail even the slowest tap, unless it pays a debt | With links at 62% of the need, 97% of the records were partial and all were still late. Deferred shards went on without any tap, so the overload was hidden and nothing was paused. To excuse the debtors too made 236 records late after a site cut on full links |
 | Each shard commits from when each tap owes time | That is the acknowledgement, so owed slices stay at the tap |
-| Late slices join the next step that moves | In a prototype, a step of only late slices was counted twice after a move |
+| Late slices join the next step that moves, unless [memory is short](#memory) | Taps that return together are then analysed together, and in order |
 | Every record that closes while time is owed is partial | Nothing says whose the missing packets are |
 | Once paid, the time marks only the keys that had late packets, for as long as they can resume or retry | Without that memory, SYN tries in a stall and a retry 30 s later were whole but wrong in 18 of 60 seeds. The keys are exact hashes, since a Bloom filter would mark without need |
 | Summaries name no gap for owed time | Booked as a gap, it widened the bounds of asymmetry from 48–50% to 0–84% |
@@ -40,7 +40,6 @@ One shard of full load, 140 taps, a stall of 20 s, in a model. Cells give one ta
 - Connections with late packets lose the exact inferred counts that early pieces had together, and reports leave them out.
 - Stalls of 5 to 7 s begin to mark records.
 - A tap that *becomes* 8 s late marks records for an idle timeout and those 8 s.
-- Late packets are held against the timeouts of the time at which they come. If those have changed, a connection can count twice.
 
 ## What the tests found
 
@@ -101,13 +100,48 @@ Two seeds had summaries that differed from the reference's. Both were the checke
 | 920137 | 247 complete handshakes for 285 | The other 38 are counted as left out, since their tap owed time |
 | 5930078 | 3 spurious retransmissions for 10 | Reports use 10. A connection with late packets booked 7 as left out, then became `ambiguous`, and took them back in the next minute. The checker added that −7 to the 10 |
 
-## Still open
+## Only counting them
 
-**A connection can count twice.** It has begun anew at a punctual tap, after what looked like a silence, before the late packets come that tie it to its earlier piece.
-To mend that, an open first piece would have to become a later one, and take back its count. To let it take all late packets with its ISN instead would join
-the lone SYNs that are rightly apart. The reverse happens too: a connection whose reset came late stays dormant, and its stragglers resume it.
+On [separate machines](where-the-time-goes.md#after-counting-late-and-one-budget-for-the-link), late packets made a site's cut worse than in 0.8.0. They went one by one through the general path and the ledger,
+to infer counts that nobody uses. Now a packet that other taps have overtaken only adds its sighting and moves the numbers on. The general path still gets a new tap, a handshake's steps and the endings.
+A key that no other tap has seen since goes the usual way, in trains.
 
-**A stall in a SYN burst takes nodes over their memory.** Peaks in MiB, with one of four taps stopped for 20 s:
+Instructions by callgrind, for `tracker load full,scale=0.00005,taps=28,duration=70s --shards 1 --step 2s --threads 1 --export --cut 20s`. The second figure is with `burst=5M,burst-at=0s,burst-for=70s`.
+
+| | Before | Only counted |
+|---|--:|--:|
+| For each late packet, with its decoding | 6,260; 6,070 | 570; 590 |
+| The whole run, above one without a cut | 60%; 56% | 11%; 7% |
+
+A punctual packet takes about 750, and its cost did not change. Most of what is left is punctual packets in the general path, on connections whose tap has left or come back.
+
+| Not built | Why |
+|---|---|
+| Only count all of a connection from its first late packet on, as in a flood | A long connection would stay out of the reports for life, and not only for the stall |
+| Sum whole lanes at once | Counting is 170 of the 570 |
+| Narrow rows for late SYNs | Closing and encoding were under a tenth of what a cut adds, also in the burst |
+
+## Counting once
+
+A tracker alone, with random stalls of two of six taps in generated traffic, finds wrong counts far sooner than the simulator. Of the keys with late packets, 251 in 538,000 had another number of connections than a run without stalls.
+With changing timeouts it was 1,573 in 238,000.
+
+| Cause | Mended by |
+|---|---|
+| A late copy of a SYN passed for a further try, so no retry seemed due | Only the times of a late key's tries are asked |
+| A piece of late packets forgot the later times of the piece before it | Pieces keep the first and last time of all. The count moves to the first one's minute |
+| Punctual packets began a new connection before the late ones that tie it to the old | The open first piece becomes a later one, and takes its count back |
+| A SYN-ACK's record closed before its retries came, and assumed a success | A late piece drops that assumption |
+| A new connection took the last one's reset, or the last one took the new SYN-ACK | A claim by time needs numbers near the connection's, and a SYN-ACK the exact ISN. Beside other connections, each counted packet must touch its own one's numbers |
+| Late packets met the timeouts of the time at which they came | They meet those of their own time |
+
+Afterwards it was 0 in 331,000. With changing timeouts 158 in 142,000 differed. Nearly all of those that were read are one handshake that the other run splits at a silence.
+The rest had two first pieces exported before the packets came that tie them, with a `resume-window` of 10 s or none. Nothing can take a record back.
+A punctual segment could instead resume any closed connection of a tap that owes time. But if no late packet then comes, its record would differ without need.
+
+## Memory
+
+**A stall in a SYN burst took nodes over their memory.** Peaks in MiB, with one of four taps stopped for 20 s:
 
 | `memory`, burst | 03466d97 | 908761d0 |
 |---|--:|--:|
@@ -128,10 +162,19 @@ Development builds of 2ffeb347, each with one thing left out, show a part of the
 | Unchanged | 172–179 |
 
 - The map of late keys is not the cause. The tables are not seen to grow by their own count either: a shard has 4.0 MB at most after its late slices, as before them.
-- **The output of one task has no bound.** A step takes all late slices that have come, and the output budget is checked only between tasks. Each late SYN evicts from a full table.
+- **The output of one task had no bound.** A step took all late slices that have come, and the output budget is checked only between tasks. Each late SYN evicts from a full table.
   One task took up to 10 late steps and added up to 4.6 MiB, on each thread. That is about the whole budget for a commit.
-- A bound on that saves only 3 to 14 MiB of about 30. Another 10 come without any analysis of late slices. The rest is not traced. It may be the larger commits, or the allocator's
-  pages as brief blocks give way to table entries.
+- A bound on that saves only 3 to 14 MiB of about 30. Another 10 come without any analysis of late slices.
 
-The bound is `experiments/two-late-steps.patch`, on 2ffeb347. It is only for measuring, since it acknowledges the slices that it leaves in the queue. A sound one must keep their time owed,
-and a tap that pays more slowly marks more records.
+That bound is `experiments/two-late-steps.patch`, on 2ffeb347. It is unsound, since it acknowledges the slices that it leaves in the queue. One that paid more slowly would also mark more records.
+
+**The other 10 MiB were the late slices themselves.** The room for slices frees all that lies before the awaited step, so late ones counted as analysed when they came, and a whole backlog could wait outside the budget.
+They now have a room of their own, which the tables give up while time is owed. Once it is full the taps wait, and the shards take late slices at once. A task takes as many as a commit has room for, and the
+shard commits without moving, with the rest still owed. So a tap pays as fast as before.
+
+Release builds, with two of these clusters on four cores of a shared machine. Each cell is one run. The margin is thin, since the tables are full and every commit is at its limit.
+
+| `memory`, burst | With the room, which the tables did not give up | As it is |
+|---|--:|--:|
+| 96, 60,000 a second | 95–98 | 94–95 |
+| 160, 200,000 | 155–162; alone, 155–159 | 148–155 |

@@ -140,6 +140,11 @@ impl Tuning {
         (self.usable_bytes / 16).min(1 << 30)
     }
 
+    /// For late slices that wait for their shards' next steps. More are analysed at once.
+    pub fn late_bytes(&self) -> u64 {
+        self.queue_bytes() / 2
+    }
+
     /// For one commit. Six times this may be in memory: the commit being made; those being stored; the newest one's
     /// files, from when they are joined until there is room among those; copies from other nodes; shards being loaded or
     /// repaired; and files being published.

@@ -19,6 +19,7 @@ use crosstap_verify::{
 use crate::deadlines::Deadlines;
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
 use crate::lateness::{Arrival, none_is_uncounted};
+use crate::processor::LateStep;
 use crate::reference::Reference;
 use crate::summaries::is_inherent;
 use crate::violation::Violation;
@@ -31,15 +32,18 @@ type Exported = BTreeMap<FlowKey, Vec<(Record, CaptureTime)>>;
 pub fn promises(world: &mut World) -> Result<(), Violation> {
     let (mut labels, mut arrivals) = (world.workload.labels(), Vec::new());
     let (mut exported, mut closings) = (Exported::new(), Closings::default());
-    let late = world.late_taps();
+    let (late, sharding) = (world.late_taps(), Sharding::new(HASH_KEY, world.scenario.layout.shards));
     for (name, (bytes, arrived)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let path = RecordPath::parse(name).expect("record files are named by the layout");
         let (at, changes_before) = (world.capture_time(*arrived), world.raft.changes_before[name]);
         let keep = |record: Record| {
             closings.add(&path, &record);
-            // Where faults overlap, nothing tells when a shard could take late packets.
-            let is_undated = world.scenario.storm && is_hurt(&record);
-            let heard = if is_undated { at } else { late.heard_in(&record, record.last_seen) };
+            // Late packets' time begins no sooner than an idle timeout before their shard takes them.
+            let is_its_own =
+                |step: &&LateStep| step.at <= *arrived && step.shard.0 == sharding.shard_of(&key_of(&record));
+            let taken = is_hurt(&record).then(|| world.late_steps.iter().rfind(is_its_own)).flatten();
+            let taken = taken.map_or(CaptureTime::ZERO, |step| late.schedule.silent_before(step.position));
+            let heard = late.heard_in(&record, record.last_seen).max(taken);
             arrivals.push(Arrival { seen: record.last_seen, heard, at, changes_before });
             exported.entry(key_of(&record)).or_default().push((record, at));
         };

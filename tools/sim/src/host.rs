@@ -83,7 +83,8 @@ impl World<'_> {
         while actions.iter().any(|&left| left > 0) {
             for (thread, left) in actions.iter_mut().enumerate().filter(|(_, left)| **left > 0) {
                 let observe = |shard, step| Bug::strike(self.bug, shard, step);
-                let has_acted = process.workers.act(thread, current_time, *speed, &mut self.ends, observe);
+                let notes = (&mut self.ends, &mut self.late_steps);
+                let has_acted = process.workers.act(thread, current_time, *speed, notes, observe);
                 *left = if has_acted { *left - 1 } else { 0 };
             }
         }

@@ -23,6 +23,8 @@ struct Run {
     zero: CaptureTime,
     has_refused: bool,
     late_records: u64,
+    /// How often a shard took further late slices before it had moved on.
+    steps_in_place: usize,
 }
 
 /// It strikes the first tap or the leader.
@@ -69,6 +71,8 @@ fn play_with(scenario: &Scenario, script: impl FnOnce(&mut World)) -> Run {
             .flat_map(|agent| &agent.acks)
             .any(|ack| matches!(ack.status, AckStatus::Refused | AckStatus::Dropped)),
         late_records: world.raft.cluster.totals.late_records,
+        steps_in_place: world.late_steps.len()
+            - BTreeSet::from_iter(world.late_steps.iter().map(|step| (step.shard, step.position))).len(),
     }
 }
 
@@ -155,6 +159,22 @@ fn a_shard_may_move_just_as_it_has_taken_late_slices() {
     for start_ms in (49_500..52_000).step_by(250) {
         let drain = Fault { node: Some(1), ..fault(Kind::Drain, start_ms, 30) };
         play(&scenario(&[stall(), drain])).assert_only_behind(&calm);
+    }
+}
+
+#[test]
+fn a_node_may_die_while_it_takes_a_backlog_in_parts_that_fit_its_memory() {
+    let with_little_memory = |faults: &[Fault]| {
+        let mut scenario = scenario(faults);
+        scenario.profile = "carrier,packets=300,data=100%,taps=6,pps=4000,duration=60s".into();
+        (scenario.tuning.usable_bytes, scenario.cramped) = (600 << 10, true);
+        play(&scenario)
+    };
+    let calm = with_little_memory(&[]);
+    for start_ms in [50_100, 50_300, 50_700, 52_100] {
+        let run = with_little_memory(&[stall(), fault(Kind::Kill, start_ms, 5)]);
+        assert!(run.steps_in_place > 8, "{}", run.steps_in_place);
+        run.assert_only_behind(&calm);
     }
 }
 

@@ -41,6 +41,13 @@ pub struct Threads {
     step: Micros,
 }
 
+/// A shard has taken late slices.
+pub struct LateStep {
+    pub shard: ShardId,
+    pub position: CaptureTime,
+    pub at: SteadyTime,
+}
+
 struct Running {
     finished: Finished,
     began: SteadyTime,
@@ -65,7 +72,7 @@ impl Threads {
         thread: usize,
         now: SteadyTime,
         speed: Speed,
-        ends: &mut Ends,
+        (ends, late_steps): (&mut Ends, &mut Vec<LateStep>),
         observe: impl FnOnce(ShardId, CaptureTime),
     ) -> bool {
         let running = &mut self.running[thread];
@@ -77,6 +84,11 @@ impl Threads {
         } else if running.is_none()
             && let Some(task) = self.ends.next_task(&mut self.workers, self.step)
         {
+            late_steps.extend(task.late_step().map(|(shard, position)| LateStep {
+                shard,
+                position,
+                at: now,
+            }));
             let finished = task.run_observed(&mut self.scratch, observe);
             let (packets, delta_bytes) = finished.effort();
             let takes_us = packets as f64 * speed.us_per_packet

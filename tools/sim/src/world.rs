@@ -25,7 +25,7 @@ use crate::parts::raft::Raft;
 use crate::parts::sink::{FIRST_SINK, Places, SinkLink};
 use crate::parts::tap_disk::TapDisk;
 use crate::pauses::Pauses;
-use crate::processor::Speed;
+use crate::processor::{LateStep, Speed};
 use crate::repeats::Repeats;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::time::{QUANTUM, RETIRE_THE_DEAD, RandomTimes, TRAFFIC_STARTS, at};
@@ -63,6 +63,7 @@ pub struct World<'a> {
     pub feeds: Vec<u64>,
     pub declarations: Declarations,
     pub ends: Ends,
+    pub late_steps: Vec<LateStep>,
     /// The operator has given up state or files with packets from before this capture time.
     pub abandoned_before: CaptureTime,
     /// The agent and the line of each open link.
@@ -143,6 +144,7 @@ impl<'a> World<'a> {
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),
             ends: Ends::default(),
+            late_steps: Vec::new(),
             abandoned_before: CaptureTime::ZERO,
             links: BTreeMap::new(),
             last_link: 0,

@@ -211,13 +211,11 @@ fn the_summaries_are_right_beside_what_a_late_tap_leaves_out() {
 }
 
 #[test]
-#[should_panic(expected = "UncountedLateness")]
 fn the_worst_delay_is_right_after_a_tap_has_fallen_far_behind() {
     check([4_930_021].into_iter());
 }
 
 #[test]
-#[should_panic(expected = "NeedlessGiveUp")]
 fn a_late_tap_is_not_given_up_on_after_its_feed_has_ended() {
     check([1_930_065].into_iter());
 }

@@ -8,11 +8,13 @@ use crosstap_timing::{CaptureTime, Micros};
 pub struct Awaited {
     tiers: Tiers,
     by_precedence: [Option<Place>; 2],
+    /// Late slices lie before those, and have memory of their own. This says that they have filled it.
+    pub has_enough_late: bool,
 }
 
 impl Awaited {
     pub fn new(tiers: Tiers) -> Awaited {
-        Awaited { tiers, by_precedence: [None; 2] }
+        Awaited { tiers, by_precedence: [None; 2], has_enough_late: false }
     }
 
     /// Takes in how far one shard has come.

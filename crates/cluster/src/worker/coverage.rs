@@ -220,6 +220,22 @@ impl Coverage {
         start
     }
 
+    /// As [`pass`](Self::pass), but the late slices from `left_from` on stay in the queue, so their time is still owed.
+    pub fn pass_but_for(
+        &mut self,
+        taps: &[Tap],
+        to: CaptureTime,
+        left_from: Option<CaptureTime>,
+        on_gap: impl FnMut(TapId, Range<CaptureTime>),
+    ) {
+        let kept = Vec::from_iter(self.debts().filter_map(|(tap, from)| Some((tap, from.max(left_from?)))));
+        self.pass(taps, to, on_gap);
+        for (tap, from) in kept {
+            let state = &mut self.ack_states[usize::from(tap)];
+            state.owed_from = Some(state.answered(to).min(from));
+        }
+    }
+
     /// Goes on to `to`, with or without each tap, and names every gap on the way. All slices that it has received from before
     /// that time must be analysed in this step.
     pub fn pass(&mut self, taps: &[Tap], to: CaptureTime, mut on_gap: impl FnMut(TapId, Range<CaptureTime>)) {

@@ -72,6 +72,8 @@ pub struct Workers {
     /// Analysis pauses when changes and records that wait for a cut take this much.
     output_budget_bytes: usize,
     records_per_cut: u64,
+    /// For the late slices that wait for their shards' next steps.
+    late_room_bytes: u64,
     /// Oversized shards evict before any more are loaded, since a node that takes shards over has no other room for them.
     tables: TableBudget,
     boot_nonce: u64,
@@ -115,6 +117,7 @@ impl Workers {
             hash_key,
             output_budget_bytes: tuning.commit_bytes() as usize,
             records_per_cut: RECORDS_PER_CUT,
+            late_room_bytes: tuning.late_bytes(),
             tables: TableBudget::new(usize::MAX, tuning.workers, []),
             boot_nonce: 0,
             taps: Arc::default(),
@@ -164,12 +167,14 @@ impl Workers {
             }
             Job::LoadShard(state) => self.loads.push_back(state),
             Job::Data { tap, incarnation, data } => {
+                let mut is_late = false;
                 for part in data.parts {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
                     for lost in &part.gaps.lost_directions {
                         self.lost_directions.handle_loss(tap, lost, data.step_start);
                     }
+                    is_late |= data.step_start < shard.position;
                     shard.receive(&self.taps, tap, incarnation, data.step_start, part);
                     shard.coverage.forget_refusals(tap, incarnation, data.settled);
                     if shard.is_ready(&self.taps) {
@@ -178,6 +183,9 @@ impl Workers {
                         // A tap that has paid is waited for again.
                         self.ready.remove(&(shard.position, id));
                     }
+                }
+                if is_late {
+                    self.review_late_room();
                 }
             }
             Job::Cut { commit, release, long_chains, dates } => {
@@ -233,6 +241,10 @@ impl Workers {
         for shard in self.shards.values_mut() {
             shard.coverage.grow(self.taps.len(), shard.position);
             shard.ended &= !goes_on;
+            // Its agent may exit now, and would be given up on while the cluster state has it owe time.
+            let has_ended =
+                |(tap, from)| self.taps[usize::from(tap)].until.is_some_and(|until| until <= from);
+            shard.is_pressed |= shard.coverage.debts().any(has_ended);
         }
         self.find_ready();
         // What an earlier feed has covered would be refused to the new one, and leave no gap.
@@ -240,6 +252,23 @@ impl Workers {
             |&id: &usize| self.shards.values().any(|shard| shard.coverage.received(id) > self.taps[id].from);
         if new.iter().any(is_overtaken) {
             self.emit(WorkerEvent::Overtaken);
+        }
+    }
+
+    fn late_bytes(&self) -> u64 {
+        self.shards.values().map(LoadedShard::late_bytes).sum()
+    }
+
+    /// Once late slices have filled their room, the taps send no more, and all shards take them at once. A message's memory is
+    /// freed only with its last slice.
+    fn review_late_room(&mut self) {
+        let is_full = self.late_bytes() > self.late_room_bytes;
+        if is_full {
+            self.shards.values_mut().for_each(|shard| shard.is_pressed |= shard.late_bytes() > 0);
+            self.find_ready();
+        }
+        if is_full != self.progress.awaited.has_enough_late {
+            self.report_progress();
         }
     }
 
@@ -316,6 +345,7 @@ impl Workers {
     fn report_progress(&mut self) {
         self.progress = self.progress_without_shards();
         self.shards.values().for_each(|shard| shard.add_to(&mut self.progress));
+        self.progress.awaited.has_enough_late = self.late_bytes() > self.late_room_bytes;
         let is_large = self.gathered.records >= self.records_per_cut;
         let has_ended = self.stepping.is_empty() && self.shards.values().all(|shard| shard.ended);
         self.progress.urgent = self.progress.changed && (self.is_full() || is_large || has_ended);

@@ -14,6 +14,9 @@ use super::tables::{Change, Loan, ShardTables};
 use super::task::{Product, TrackingResult, Work};
 use super::{Finished, ShardPanic, ShardState, Task, WorkerEvent, Workers};
 
+/// What a packet can add to a commit, if it is a connection of its own.
+const OUTPUT_BYTES_PER_PACKET: usize = 128;
+
 /// What is to be done next, from the most urgent to the least.
 enum NextTask {
     Chore,
@@ -126,14 +129,20 @@ impl Workers {
         self.ready.remove(&(position, id));
         self.stepping.insert((position, id));
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
-        let mut step = shard.plan_step(&self.taps, id >= self.tiers.first_paused);
+        let most_late_packets =
+            (self.output_budget_bytes / self.threads / OUTPUT_BYTES_PER_PACKET).max(1) as u64;
+        let mut step = shard.plan_step(&self.taps, id >= self.tiers.first_paused, most_late_packets);
         step.lost_directions = self.lost_directions.gaps(id.0, step.to);
         let questions = self.lost_directions.questions(id.0, step.to);
         self.minutes.extend((step.to > position).then_some(minute_of(step.to)));
         if shard.is_ready(&self.taps) {
             self.ready.insert((step.to, id));
         }
-        let budget_bytes = self.tables.allow(id);
+        // The tables give up the room for late slices, and as much for the turns that are under way when it fills.
+        let is_owed = step.was_owed || !step.debts.is_empty();
+        let late_bytes = usize::from(is_owed) * 2 * self.late_room_bytes as usize / self.shards.len();
+        let allowed_bytes = self.tables.allow(id);
+        let budget_bytes = allowed_bytes - late_bytes.min(allowed_bytes / 4);
         self.track(
             id,
             Change::Step { step: Box::new(step), budget_bytes, spans: self.spans.clone(), questions },
@@ -256,7 +265,7 @@ impl Workers {
                 for answer in tracked.answers {
                     self.lost_directions.handle_answer(answer, (id.0, self.shards.len()), step.to);
                 }
-                self.effort.steps += u64::from(step.paused.is_none());
+                self.effort.steps += u64::from(step.paused.is_none() && step.to > step.from);
                 self.stepping.remove(&(step.from, id));
                 let shares_precedence =
                     |place: &&Place| self.tiers.precedence(place.1) == self.tiers.precedence(id);
@@ -272,6 +281,8 @@ impl Workers {
         };
         if is_last_of_its_kind || self.is_full() || self.gathered.records >= self.records_per_cut {
             self.report_progress();
+        } else if self.progress.awaited.has_enough_late {
+            self.review_late_room();
         }
     }
 

@@ -99,6 +99,11 @@ impl Task {
         Some(LargeStep { shard, start: step.start, packets: step.packets(), slices })
     }
 
+    /// The shard and its position, if this takes late slices.
+    pub fn late_step(&self) -> Option<(ShardId, CaptureTime)> {
+        self.step().filter(|(_, step)| !step.late.is_empty()).map(|(shard, step)| (shard, step.from))
+    }
+
     fn step(&self) -> Option<(ShardId, &Step)> {
         match &self.work {
             Work::Track { loan, change: Change::Step { step, .. }, .. } => Some((loan.shard, step)),

@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{Data, Gaps, Part};
-use crosstap_slice::{Batcher, Sharding, Slice};
+use crosstap_slice::{Batcher, Encoder, Sharding, Slice};
 use crosstap_timing::{MICROSECOND, MINUTE, Micros, SECOND};
 
 use super::*;
@@ -335,4 +335,84 @@ fn a_gap_that_is_found_late_counts_in_full_and_marks_the_records_that_are_still_
 #[test]
 fn a_gap_that_is_found_late_marks_the_records_that_have_closed() {
     assert!(is_partial_by_a_late_gap(60), "the record had left");
+}
+
+/// Gives the shard one step in which each of so many clients has sent a SYN.
+fn send_syns(worker: &mut Workers, step: u64, packets: u32) {
+    let (length, shard) = (worker.layout.step, ShardId(0));
+    let step_start = CaptureTime::ZERO + step * length;
+    let syn = |port| {
+        let ends = [format!("10.0.0.{step}:{port}"), "10.0.1.0:80".into()].map(|end| end.parse().unwrap());
+        let (key, sender) = FlowKey::of(ends[0], ends[1]).unwrap();
+        Packet { key, segment: Segment { time: step_start, flags: Flags::SYN, sender, ..Segment::default() } }
+    };
+    let syns = Vec::from_iter((0..packets).map(syn));
+    let slice = Bytes::copy_from_slice(Encoder::default().encode(&syns, step_start));
+    let parts = vec![Part { shard, covers: length, gaps: Default::default(), slice, packets }];
+    worker.handle(Job::Data {
+        tap: 0,
+        incarnation: 1,
+        data: Data { step_start, settled: CaptureTime::ZERO, parts },
+    });
+}
+
+/// Its shard has gone on without ten steps of its tap.
+fn worker_in_debt() -> Workers {
+    let mut worker = worker(&[CaptureTime::ZERO]);
+    send_syns(&mut worker, 0, 1);
+    worker.handle(Job::Leaves([Leave::Behind { until: CaptureTime::ZERO + 11 * worker.layout.step }].into()));
+    while worker.work() {}
+    worker
+}
+
+#[test]
+fn late_slices_beyond_their_room_hold_the_taps_up_and_wait_for_no_step() {
+    let mut worker = worker_in_debt();
+    send_syns(&mut worker, 1, 100);
+    worker.late_room_bytes = worker.late_bytes();
+    assert!(!worker.has_work() && !worker.progress.awaited.has_enough_late);
+    send_syns(&mut worker, 2, 100);
+    assert!(matches!(last_outcome(&mut worker), WorkerEvent::Progress(own) if own.awaited.has_enough_late));
+    while worker.work() {}
+    assert!(matches!(last_outcome(&mut worker), WorkerEvent::Progress(own) if !own.awaited.has_enough_late));
+    assert_eq!((worker.late_bytes(), worker.packets), (0, 201));
+}
+
+#[test]
+fn a_task_takes_no_more_late_steps_than_a_commit_has_room_for_and_the_rest_stay_owed() {
+    let mut worker = worker_in_debt();
+    let step = worker.layout.step;
+    (1..=11).for_each(|step| send_syns(&mut worker, step, 1000));
+    worker.output_budget_bytes = 100_000 * worker.threads;
+    for taken in 1..=9 {
+        let packets = worker.packets;
+        assert!(worker.work());
+        worker.cut(COMMIT);
+        let cut = worker.done.drain(..).find_map(|done| match done.event {
+            WorkerEvent::Cut(cut) => Some(cut),
+            _ => None,
+        });
+        let ShardCut { position, ack_states, .. } = &cut.unwrap().shards[0];
+        assert_eq!(worker.packets - packets, 1000);
+        assert_eq!(ack_states[0].answered(*position), CaptureTime::ZERO + (taken + 1) * step);
+    }
+    while worker.work() {}
+    assert_eq!((worker.packets, worker.shards[&ShardId(0)].coverage.debts().count()), (11_001, 0));
+}
+
+#[test]
+fn full_tables_make_room_for_late_slices_only_while_time_is_owed() {
+    let budget_of_next_step = |worker: &mut Workers, step| {
+        worker.late_room_bytes = 1000;
+        worker.handle(Job::Budget { shard_bytes: 100_000 });
+        (1..=step).for_each(|step| send_syns(worker, step, 1));
+        match worker.next_task().unwrap().work {
+            Work::Track { change: tables::Change::Step { budget_bytes, .. }, .. } => budget_bytes,
+            _ => panic!("it is no step"),
+        }
+    };
+    let mut calm = worker(&[CaptureTime::ZERO]);
+    send_syns(&mut calm, 0, 1);
+    let budgets = [budget_of_next_step(&mut calm, 0), budget_of_next_step(&mut worker_in_debt(), 11)];
+    assert_eq!(budgets, [100_000, 98_000]);
 }

@@ -65,7 +65,8 @@ impl Tracker {
     fn expire(&mut self, horizon: CaptureTime, out: Emit) {
         self.follow_schedule(horizon, out);
         let state = &mut self.state;
-        if horizon <= state.time.horizon() {
+        let horizon = horizon.max(state.time.horizon());
+        if !std::mem::take(&mut self.has_overdue) && horizon == state.time.horizon() {
             return;
         }
         if state.patches.end_by(horizon) {

@@ -23,7 +23,7 @@ impl Tracker {
     }
 
     /// As [`analyse`](Self::analyse), for a step that these taps owe. Each tap's steps ascend. The connections on their keys
-    /// become partial, and may be overdue, so [`advance`](Self::advance) or [`finish`](Self::finish) must move on before the next delta.
+    /// become partial, and may be overdue, so call [`advance`](Self::advance) or [`finish`](Self::finish) before the next delta.
     pub fn analyse_late(
         &mut self,
         scratch: &mut TrackerScratch,
@@ -60,6 +60,7 @@ impl Tracker {
             });
         });
         self.state.time.use_rules_of(None);
+        self.has_overdue = true;
     }
 
     /// A key is needed for as long as a new connection's marks can reach back to its late packets, and then while it has any

@@ -31,6 +31,8 @@ pub struct Tracker {
     pub(crate) state: TrackerState,
     pub(crate) budget_bytes: usize,
     pub(crate) keeps_deltas: bool,
+    /// Whether late packets may have opened connections that are due to close by the horizon.
+    pub(crate) has_overdue: bool,
     /// It is shown every key that is analysed. No record depends on it, and no delta holds it.
     pub clock_sampler: KeySampler,
 }
@@ -67,6 +69,7 @@ impl Tracker {
             state,
             budget_bytes: MAX_BUDGET_BYTES,
             keeps_deltas: false,
+            has_overdue: false,
             clock_sampler: KeySampler::default(),
         }
     }

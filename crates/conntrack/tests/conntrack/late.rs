@@ -34,6 +34,8 @@ struct Run {
     /// The tracker is restored from its deltas after so many steps, again and again.
     fails_after: u64,
     budget_bytes: usize,
+    /// Whether it commits after each late step, as a node does that is short of memory.
+    commits_late_steps: bool,
 }
 
 fn at(second: u64) -> CaptureTime {
@@ -51,6 +53,7 @@ impl Run {
             gaps: Vec::new(),
             fails_after: 1,
             budget_bytes: usize::MAX,
+            commits_late_steps: false,
         }
     }
 
@@ -77,7 +80,13 @@ impl Run {
             for (tap, gap) in self.gaps.iter().filter(|(_, gap)| (position..to).contains(&gap.start)) {
                 shard.tracker.declare_gap(*tap, gap.clone());
             }
-            steps(late, self.step).for_each(|(step, sightings)| shard.analyse_late(step, sightings));
+            for (step, sightings) in steps(late, self.step) {
+                shard.analyse_late(step, sightings);
+                if self.commits_late_steps {
+                    shard.commit(position);
+                    (0..u8::from(self.fails_after < u64::MAX)).for_each(|_| shard.fail_over());
+                }
+            }
             shard.tracker.set_owed(&Vec::from_iter(sent.clone()));
             shard.analyse(position..to, on_time);
             shard.commit(to);
@@ -288,7 +297,9 @@ fn unruly_late_packets_are_counted_once_change_no_whole_record_and_survive_failo
         let (fails_after, budget_bytes) = (rng.random_range(1..20), usize::MAX);
         let mut schedule = Schedule::from(RULES);
         random_schedule(rng).into_iter().filter(|_| seed % 2 == 1).for_each(|period| schedule.change(period));
-        let run = Run { schedule, step: 250 * MS, stalls, gaps: Vec::new(), fails_after, budget_bytes };
+        let (gaps, commits_late_steps) = (Vec::new(), seed % 3 == 0);
+        let run =
+            Run { schedule, step: 250 * MS, stalls, gaps, fails_after, budget_bytes, commits_late_steps };
         let ((records, sums), (right, _)) = (run.play(&sightings), run.without_stalls(&sightings));
         assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
         assert_eq!(sums.totals(), Sums::of(&records).totals(), "seed {seed}");
@@ -314,6 +325,7 @@ fn generated_connections_with_late_packets_keep_their_times_their_taps_and_one_c
         let sightings = traffic::generated(&format!("{profile},seed={seed},start=1800000000"));
         let stalls = random_stalls(rng, at(5)..at(60), 26 * SECOND, 6);
         let (mut run, mut from) = (Run { stalls, fails_after: 3, ..Run::with_stall(0, 0..0) }, START);
+        run.commits_late_steps = seed % 3 == 0;
         for _ in 0..seed % 2 * 3 {
             from += 2 * SECOND * rng.random_range(1..16);
             let [idle_timeout, resume_window] =

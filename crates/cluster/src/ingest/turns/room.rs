@@ -101,6 +101,9 @@ impl SliceRoom {
     /// The size of the turn that `ask` can have now, if the tap's whole step has `whole_bytes`. `is_alone` says that no
     /// other tap is waiting.
     pub fn turn_bytes(&self, ask: Ask, whole_bytes: u64, is_alone: bool) -> Option<u64> {
+        if self.awaited.has_enough_late && self.is_owed(ask.from) {
+            return None;
+        }
         let precedence = self.precedence(ask);
         let (awaited, share_bytes) = (self.awaited.of_precedence(precedence)?, self.share_bytes());
         // A shard needs every tap's slice. So of a step that does not fit, each tap sends the same part at a time.
