@@ -89,6 +89,10 @@ impl Dormant {
         }
     }
 
+    pub fn holds_any(&self, key: &[u8], hash: u64) -> bool {
+        self.all_tables().any(|table| table.holds(key, hash))
+    }
+
     /// False if no closed connection with this hash is remembered.
     pub fn may_hold(&self, hash: u64) -> bool {
         self.all_tables().any(|table| table.may_hold(hash))

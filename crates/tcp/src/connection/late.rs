@@ -30,10 +30,11 @@ impl Connection {
     }
 
     /// Counts the late `packets` within `bound` for as long as their numbers carry on from `taken`, its last late segment.
+    /// The next connection on its ports may begin just above those. So if it `has_rivals`, they must also touch its own.
     #[inline]
     pub fn count_following(
         &mut self,
-        taken: &Segment,
+        (taken, has_rivals): (&Segment, bool),
         packets: &mut impl Packets,
         bound: Bound,
         rules: &Rules,
@@ -49,7 +50,10 @@ impl Connection {
                 let follows = segment.seq().distance_to(numbers[own]) <= CLOSE
                     && segment.ack().distance_to(numbers[other]) <= CLOSE;
                 (numbers[own], numbers[other]) = (segment.seq(), segment.ack());
-                follows && !rules.has_expired(full.last, segment.time) && full.count_late(tap, segment, rules)
+                follows
+                    && (!has_rivals || full.farthest_number(segment) == 0)
+                    && !rules.has_expired(full.last, segment.time)
+                    && full.count_late(tap, segment, rules)
             },
         );
     }

@@ -81,7 +81,7 @@ impl FullState {
     }
 
     /// How far a segment's numbers are from those that it has shown.
-    fn farthest_number(&self, segment: &Segment) -> u32 {
+    pub fn farthest_number(&self, segment: &Segment) -> u32 {
         let acked =
             self.distance_to(segment.sender.other(), segment.ack()).filter(|_| segment.flags.any(Flags::ACK));
         [self.distance_to(segment.sender, segment.seq()), acked].into_iter().flatten().max().unwrap_or(0)

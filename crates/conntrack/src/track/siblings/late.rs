@@ -42,7 +42,10 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
             if let Some(taker) = self.place_late(tap, &segment) {
                 let period = Bound { last: next_line(now) - MICROSECOND, ..Bound::NONE };
                 let rules = *self.state.time.rules();
-                self.edit(taker, |connection| connection.count_following(&segment, packets, period, &rules));
+                let has_rivals = self.has_rivals();
+                self.edit(taker, |connection| {
+                    connection.count_following((&segment, has_rivals), packets, period, &rules)
+                });
             }
             if self.slots.len() > 1 {
                 self.sort();
@@ -52,6 +55,11 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         if !is_in_turn {
             self.join_pieces();
         }
+    }
+
+    /// Whether the key has more than one connection, open or closed.
+    fn has_rivals(&self) -> bool {
+        self.slots.len() > 1 || self.state.dormant.holds_any(self.key, self.hash)
     }
 
     fn is_out_of_turn(&self, now: CaptureTime) -> bool {
@@ -98,7 +106,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
     /// piece of the other. That one must have closed, or closes now.
     fn join_pieces(&mut self) {
         let mut member = self.slots.len();
-        while member > 0 && (self.slots.len() > 1 || self.state.dormant.may_hold(self.hash)) {
+        while member > 0 && self.has_rivals() {
             member -= 1;
             if !self.read(member, |own| own.silent_since().is_none() && !own.is_flooded()) {
                 continue;
