@@ -343,6 +343,29 @@ fn a_mirrors_tunnel_ends_in_xdp_unless_the_host_listens_for_it_or_its_ends_are_n
 }
 
 #[test]
+fn a_mirrors_tunnel_ends_in_xdp_at_each_of_a_hosts_many_addresses_and_at_no_other() {
+    if !can_count_verdicts() {
+        return;
+    }
+    name_tunnel_ends();
+    let mut wire = raw_pair();
+    let _interface = Interface::open("b", XDP).unwrap();
+    ip("link set dev b address 02:00:00:00:00:09");
+    for (is_v6, last_at) in [(false, 33), (true, 53)] {
+        let vxlan = frame(&wrappings(is_v6, &typed_ip(false, 6, &tcp(0, 0)))[3], 0);
+        let to = |last: u8| [&HOST, &vxlan[6..last_at], &[last], &vxlan[last_at + 1..]].concat();
+        let change = |verb, last: u8| match is_v6 {
+            false => ip(&format!("addr {verb} dev b 10.9.0.{last}/32")),
+            true => ip(&format!("addr {verb} dev b fd09::{last:x}/128 nodad")),
+        };
+        (10..110).for_each(|last| change("add", last));
+        (10..120).for_each(|last| wait_for_verdict(&mut wire, &to(last), last < 110));
+        change("delete", 50);
+        wait_for_verdict(&mut wire, &to(50), false);
+    }
+}
+
+#[test]
 fn every_queue_is_captured_after_their_number_has_changed() {
     if !can_count_verdicts() {
         return;

@@ -23,7 +23,7 @@ use crate::live::bpf::{
 };
 use crate::live::mapping::Mapping;
 
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 /// So many agents can capture one port.
 pub const SEATS: u32 = 4;
 /// For how long at a time the gate is told to drop.
@@ -35,13 +35,16 @@ const DROP_UNTIL: i16 = 8;
 const ENDS_ERSPAN: i16 = 16;
 /// A bit for each seat that may have a recorder.
 const SEATED: i16 = 24;
-/// So many of the host's addresses, and of the tunnel ends' prefixes, are known of each IP version. Other tunnels pass.
-const ADDRESSES: i16 = 8;
-/// By IP version: the addresses, and the prefixes, each of which is an address and then its mask.
-const HOSTS: [i16; 2] = [32, 64];
-const ENDS: [i16; 2] = [192, 256];
+/// A table has so many rows. What does not fit is unknown to the gate, and its tunnels pass.
+const ROWS: i16 = 8;
+/// By IP version: a table of the tunnel ends' prefixes, each of which is an address and then its mask.
+const ENDS: [usize; 2] = [64, 128];
+/// By IP version: tables of the host's addresses, which are spread over them by [`host_table`].
+const HOSTS: [usize; 2] = [384, 384 + HOST_TABLES * ROWS as usize * 4];
+const HOST_TABLES: usize = 256;
+const HOST_FACTOR: i32 = 0x61c8_8647;
 /// Behind them lies a byte for each UDP port, which is set if mirrors may be sent there.
-const DESKS: usize = 512;
+const DESKS: usize = HOSTS[1] + HOST_TABLES * ROWS as usize * 16;
 
 /// What belongs to one CPU lies this far from the next one's, since processors fetch cache lines in pairs.
 pub const CPU_BYTES: usize = 128;
@@ -122,30 +125,29 @@ impl Board {
         self.set(ADDRESS, u64::from_ne_bytes([a, b, c, d, e, f, 0, 0]));
         self.set(ENDS_ERSPAN, takes_erspan.into());
         let ends = crosstap_packet::tunnel_ends().unwrap_or_default();
-        let hosts = addresses.iter().copied().filter(|address| ends.iter().any(|end| end.contains(address)));
-        // The unused prefixes hold no address.
-        self.set_addresses(ENDS, [0xff, 0], ends.iter().flat_map(|end| [end.network(), end.netmask()]));
-        self.set_addresses(HOSTS, [0], hosts);
-    }
-
-    /// Fills both versions' tables, whose rows have `N` addresses. The rest gets rows of these `spare` bytes.
-    fn set_addresses<const N: usize>(
-        &self,
-        starts: [i16; 2],
-        spare: [u8; N],
-        addresses: impl Iterator<Item = IpAddr>,
-    ) {
-        let mut tables = [Vec::new(), Vec::new()];
-        for address in addresses {
-            match address {
-                IpAddr::V4(address) => tables[0].extend(address.octets()),
-                IpAddr::V6(address) => tables[1].extend(address.octets()),
+        let (mut prefixes, mut hosts) =
+            ([Vec::new(), Vec::new()], [(); 2].map(|()| vec![vec![]; HOST_TABLES]));
+        for address in ends.iter().flat_map(|end| [end.network(), end.netmask()]) {
+            prefixes[usize::from(address.is_ipv6())].extend(octets(address));
+        }
+        for &address in addresses.iter().filter(|&address| ends.iter().any(|end| end.contains(address))) {
+            let bytes = octets(address);
+            hosts[usize::from(address.is_ipv6())][host_table(&bytes)].extend(bytes);
+        }
+        for (version, each) in [4, 16].into_iter().enumerate() {
+            // The unused prefixes hold no address.
+            self.set_table(ENDS[version], &prefixes[version], &[vec![0xff; each], vec![0; each]].concat());
+            for (start, rows) in (HOSTS[version]..).step_by(ROWS as usize * each).zip(&hosts[version]) {
+                self.set_table(start, rows, &vec![0; each]);
             }
         }
-        for ((start, mut bytes), each) in starts.into_iter().zip(tables).zip([4, 16]) {
-            bytes.extend(spare.repeat(ADDRESSES as usize).into_iter().flat_map(|byte| vec![byte; each]));
-            let words = bytes[..each * N * ADDRESSES as usize].as_chunks().0.iter();
-            (start..).step_by(8).zip(words).for_each(|(at, &word)| self.set(at, u64::from_ne_bytes(word)));
+    }
+
+    /// What `rows` leave of it gets the `spare` row.
+    fn set_table(&self, start: usize, rows: &[u8], spare: &[u8]) {
+        let bytes = [rows, &spare.repeat(ROWS as usize)].concat();
+        for (at, &word) in (start..).step_by(8).zip(bytes[..spare.len() * ROWS as usize].as_chunks().0) {
+            self.memory.word(at).store(u64::from_ne_bytes(word), Ordering::Release);
         }
     }
 
@@ -273,6 +275,31 @@ impl Board {
     }
 }
 
+fn octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => address.octets().into(),
+        IpAddr::V6(address) => address.octets().into(),
+    }
+}
+
+/// Which of the tables at [`HOSTS`] holds an address.
+fn host_table(address: &[u8]) -> usize {
+    let folded = address.as_chunks().0.iter().fold(0, |folded, &word| folded ^ u32::from_ne_bytes(word));
+    ((u64::from(folded) * HOST_FACTOR as u64) >> 32) as usize % HOST_TABLES
+}
+
+/// Sets [`RESULT`] to how far the [`host_table`] of an address, of `each` bytes, lies from the first.
+fn find_host_table(program: &mut Program, (data, at): (Register, i16), each: i16) -> &mut Program {
+    let [_, _, word, ..] = ARGUMENTS;
+    program.load(BPF_W, RESULT, (data, at));
+    for at in (at + 4..at + each).step_by(4) {
+        program.load(BPF_W, word, (data, at)).compute(BPF_XOR, RESULT, In(word));
+    }
+    program.compute(BPF_MUL, RESULT, Number(HOST_FACTOR)).compute(BPF_RSH, RESULT, Number(32));
+    program.compute(BPF_AND, RESULT, Number(HOST_TABLES as i32 - 1));
+    program.compute(BPF_LSH, RESULT, Number((ROWS * each).ilog2() as i32))
+}
+
 /// Compares the bytes at two places, in pieces of these widths. A mask for the first may lie so far behind the second.
 fn jump_if_equal(
     program: &mut Program,
@@ -323,17 +350,15 @@ fn jump_unless_mirror(
             program.load(BPF_H, word, (data, 20)).jump_if((word, BPF_JSET, be16(FRAGMENT_BITS)), other);
         }
         // The destination is one of the host's addresses, and the source within one of the ends.
-        for (at, table, row, mask) in [(each, HOSTS, each, None), (0, ENDS, 2 * each, Some(each))] {
+        find_host_table(program, (data, addresses_at + each), each).compute(BPF_ADD, RESULT, In(board));
+        for (at, (base, table), row, mask) in
+            [(each, (RESULT, HOSTS), each, None), (0, (board, ENDS), 2 * each, Some(each))]
+        {
             let [found, further] = program.labels();
-            let mut rows = (0..ADDRESSES).map(|number| table[usize::from(is_v6)] + number * row);
+            let mut rows = (0..ROWS).map(|number| table[usize::from(is_v6)] as i16 + number * row);
             let mut try_rows = |program: &mut Program, count| {
                 for known in rows.by_ref().take(count) {
-                    jump_if_equal(
-                        program,
-                        [(data, addresses_at + at), (board, known)],
-                        (widths, mask),
-                        found,
-                    );
+                    jump_if_equal(program, [(data, addresses_at + at), (base, known)], (widths, mask), found);
                 }
             };
             try_rows(program, 1);
