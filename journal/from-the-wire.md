@@ -102,4 +102,10 @@ A gate that does nothing costs 30 ns there, the clock 60, the length's helper 30
 
 The first patch was made on an unpublished trial of the first row. Both show that added branches cost what the helper does.
 
-**Open:** with 14 taps in VXLAN at the default rate, every record is partial and the check fails. The rig gives all ports one Ethernet address, and the gate knows only eight of the host's IP addresses, so six ports probably pass everything up the stack. That is not confirmed.
+## Two surprises
+**With 14 taps in VXLAN, every record was partial.** The rig gives all ports one Ethernet address, and the gate knew only eight of the host's IP addresses. So the ninth to the fourteenth port passed every frame up the stack, and their senders fell up to 5.4 s behind.
+The first eight mirrors therefore ended about 4 s before the rest, were dark, and marked all 382,110 records. All 51,064,279 frames were counted. `packets` was 0.1% too high, with copies that came seconds late.
+The gate now spreads the addresses over 256 tables of eight by a hash. A kernel's hash map would have no bound, but costs a helper's call, and agents would have to agree on who deletes from it.
+
+**Plain `bench` has two partial records, where 0.8.0 has none.** Both connections have neither IP IDs nor timestamps, and a flight between two taps in series when the capture starts. They are `ambiguous`, and rightly:
+both releases count 4,441 and 487 packets for the true 4,437 and 485, with 3 and 2 retransmissions too many. 0.8.0 does not say so.
