@@ -207,6 +207,11 @@ fn an_agent_that_takes_its_tap_back_finds_its_files_delivered_by_the_other() {
 }
 
 #[test]
+fn a_tap_that_returns_after_the_nodes_pays_a_debt_that_is_larger_than_its_buffer() {
+    [211, 345, 438, 596, 602, 646, 802, 1060].into_iter().for_each(play_seed);
+}
+
+#[test]
 #[ignore = "takes some minutes"]
 fn the_promises_hold_through_many_more_outages() {
     let seeds = Vec::from_iter(40..1540);

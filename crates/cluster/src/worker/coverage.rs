@@ -194,7 +194,9 @@ impl Coverage {
             Some(&Leave::Paying { until, most_owed })
                 if reach < self.passed || self.debtors.get(tap) == Some(&true) =>
             {
-                reach.max(until.min(reach + most_owed))
+                // After an outage the debt can be larger, and the tap needs answers before it has room to send more.
+                let owed = self.passed.saturating_since(self.ack_states[tap].answered(self.passed));
+                reach.max(until.min(reach + most_owed.max(owed)))
             }
             _ => reach,
         })
