@@ -22,12 +22,13 @@ And a record could not show its evidence: of eight staged complaints, one could 
 A file's note has what its slices lack: each shard's gaps and committed position, tunnels, lost directions, the clock's moves, the cluster, and whether the clock was only a guess.
 An agent that starts in an outage cannot check its clock. The next one checks it afterwards, by when each says that the host was booted.
 
-The simulator showed four faults in the first designs:
+The simulator showed five faults in the first designs:
 
 - A successor's first step is partial, and its predecessor's file of that step is whole. Taking only the time before the successor's start lost those packets.
 - Two plain agents that both start in an outage can each be welcomed in turn. So a file that one cannot send must stay until the cluster is past it.
 - A disk hung for 20 s and came back before its files were listed. The tap had begun to skip time by then, so it passed the inherited batches as quiet, and later called them counted. That was in 2 of 560 seeds.
 - While the cluster waited for one tap, the others could read no further for lack of memory. That counted as their own lag, and they were given up on.
+- With that mended, 8 of 1,500 seeds hung. An agent that came a few seconds after the nodes owed the whole outage. The shard waited until the debt was within `max-lag`, and the tap had no room to send that much. A shard now moves a step for each step that is paid.
 
 A model that tested real processes as a user found three more:
 

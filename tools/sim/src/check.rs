@@ -179,7 +179,8 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
         }
     }
     for id in world.slices_that_disks_must_deliver() {
-        slices.entry(id).and_modify(|(_, must, _)| *must = true);
+        // A file that is to be kept also has the slices that were dropped before it was written.
+        slices.entry(id).and_modify(|(_, must, may)| *must |= *may || !world.scenario.tap_disk.keeps);
     }
     let mut bounds: BTreeMap<FlowKey, (u64, u64)> = exported.keys().map(|&key| (key, (0, 0))).collect();
     for ((_, step, _), (slice, must, may)) in slices {

@@ -193,7 +193,7 @@ fn play_seed(seed: u64) {
 
 #[test]
 fn the_promises_hold_through_outages_with_kills_and_faults_of_a_taps_disk() {
-    (0..40).for_each(play_seed);
+    (0..40).chain([271, 641]).for_each(play_seed);
 }
 
 #[test]
