@@ -174,7 +174,10 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
     }
     // An agent may have sent what it found on the disk, and lost the tap before the answer.
     for agent in &world.agents {
-        for &(step, shard) in &agent.unacked {
+        let others = world.tap_disks[agent.tap].has_held.iter().filter(|(id, _)| id.feed != agent.feed);
+        let found =
+            BTreeSet::from_iter(others.map(|&(id, shard)| (layout.floor(id.to - MICROSECOND), shard)));
+        for &(step, shard) in agent.unacked.iter().filter(|slice| found.contains(slice)) {
             slices.entry((agent.tap, step, shard)).and_modify(|(_, _, may)| *may = true);
         }
     }

@@ -109,10 +109,7 @@ impl TapBuffer {
                 continue;
             }
             let is_seam = last.replace(id).is_some_and(|last| last.feed != id.feed);
-            let is_on_time = note.guessed.is_none_or(|guessed| {
-                guessed.host == self.boot_time.host
-                    && guessed.at.abs_diff(self.boot_time.at) <= self.hello.max_skew
-            });
+            let is_on_time = self.is_on_time(&note);
             for (shard, own) in shards {
                 self.queues[shard].away.insert(id.from..id.to);
                 if is_on_time {
@@ -140,7 +137,7 @@ impl TapBuffer {
         let from = self.lead_in.expect("it was ready");
         let to = from + self.hello.step;
         let is_whole =
-            |note: &Note| note.guessed.is_none() && note.shards().all(|own| own.gaps.iter().next().is_none());
+            |note: &Note| self.is_on_time(note) && note.shards().all(|own| own.gaps.iter().next().is_none());
         let is_empty = self.queues.iter().all(|queue| queue.slice_at(from).is_none())
             && self.disk.stored.get(&to).is_none_or(|own| own.away_packets == 0);
         if to > self.captured
@@ -158,6 +155,14 @@ impl TapBuffer {
             self.disk.pop_unwritten();
         }
         to
+    }
+
+    /// Whether its agent's clock was checked, or is the one that this agent has checked.
+    fn is_on_time(&self, note: &Note) -> bool {
+        let own = self.boot_time;
+        note.guessed.is_none_or(|guessed| {
+            guessed.host == own.host && guessed.at.abs_diff(own.at) <= self.hello.max_skew
+        })
     }
 
     fn adopt(&mut self, id: BatchId, note: Note) {
