@@ -27,7 +27,7 @@ After the first seconds, 2.6 packets in 100 take the general path. Half of those
 **Roofline.** At [0.07 ns an instruction](column-codec.md), 709 take 50 ns. A third less time thus needs about 510, and decoding, trains and timing alone have 300.
 
 **It waits for code more than for data.** With 32 KiB caches, callgrind has 27 misses a packet for instructions, and 4.5 for data. One sighting at several taps runs through more code than that cache holds.
-Flushing all memory from the caches before each step changed the time by under 2%, though the host's other tenants may have flushed it already. Outside the decoder's tables, no load has over 0.4% of the samples.
+Flushing all memory from the caches before each step changed the time by under 2%, though the host's other tenants may have flushed it already. Outside the decoder, no one instruction has over 0.4% of the samples.
 
 ## Each change
 
@@ -38,7 +38,7 @@ Flushing all memory from the caches before each step changed the time by under 2
 | One code generation unit for each of a worker's crates | -12 | 0.98 |
 | A connection's further boxes are fetched ahead; summaries are written without a call for each number; patches compare only the groups that exist | -2.4 | 0.995 |
 | A recount stores only the parts that it has; the ledger asks less | -4 | within the noise |
-| The decoder finds a context in four instructions fewer | -5 | 0.997 |
+| The decoder finds a context in fewer steps | -5 | 0.997 |
 
 New rules for sprayed layers and NATs came in between, and added about 7. With those, against 32da3c22:
 
@@ -49,6 +49,20 @@ New rules for sprayed layers and NATs came in between, and added about 7. With t
 | `syn-burst`, 140 taps | 0.94 to 0.95 |
 | `packets=10` | 0.97 to 0.99 |
 | lone SYNs | 0.98 to 1.01 |
+
+## Whole nodes
+**Plain `bench` is at 0.88 of 0.8.0 by the medians, where 1.05 was required.** These runs alternated on a virtual EPYC of 32 cores, and passed their checks.
+
+| | 0.8.0 | 3413bf23 |
+|---|---|---|
+| M packets per CPU-second | 4.52, 4.00, 4.31 | 3.80, 3.79, 4.50 |
+| ns a packet: nodes | 137, 158, 145 | 170, 169, 143 |
+| agents | 84, 92, 87 | 94, 94, 79 |
+| the generator, which is left out | 104, 116, 109 | 113, 115, 99 |
+| wire bytes a packet; bytes a connection in tables | 3.93; 270 | 3.95; 335 |
+
+The host's speed moved by a sixth between runs. Taking the generator as the yardstick, the ratio is 0.93, and nodes take 1.10 times as long.
+A profile of both side by side, after the first three changes, put most of the nodes' excess in sightings at several taps, in the ledger, and in storing those. Memory was not worked on.
 
 ## What lost
 
@@ -73,4 +87,4 @@ But a tap that reads a file follows no order, so there the evidence serves only 
 | `small` | 3.14, 4.29 | 3.01, 3.08 |
 | `whole` | 2.70, 4.44 | 2.38, 2.84 |
 
-**`whole` is still a fifth dearer.** Its files are read a second time, to follow delays that move. 0.8.0 did not follow such short captures. Skipping the files without such a delay gained little, since most have one.
+**`whole` is still a fifth dearer.** Its files are read a second time, to follow delays that move. 0.8.0 did not follow such short captures. Skipping the files without such a delay gained little, so most seem to have one.
