@@ -38,13 +38,13 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         let (at, changes_before) = (world.capture_time(*arrived), world.raft.changes_before[name]);
         let keep = |record: Record| {
             closings.add(&path, &record);
-            // Late packets' time begins no sooner than an idle timeout before their shard takes them.
+            // Late packets' time begins no sooner than an idle timeout before their shard takes them, under the timeouts of then.
             let is_its_own =
                 |step: &&LateStep| step.at <= *arrived && step.shard.0 == sharding.shard_of(&key_of(&record));
             let taken = is_hurt(&record).then(|| world.late_steps.iter().rfind(is_its_own)).flatten();
             let taken = taken.map_or(CaptureTime::ZERO, |step| late.schedule.silent_before(step.position));
             let heard = late.heard_in(&record, record.last_seen).max(taken);
-            arrivals.push(Arrival { seen: record.last_seen, heard, at, changes_before });
+            arrivals.push(Arrival { seen: record.last_seen.max(taken), heard, at, changes_before });
             exported.entry(key_of(&record)).or_default().push((record, at));
         };
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
