@@ -134,3 +134,38 @@ The idle cores are gone at full load: the machines are busy. The last node was t
 
 **Question.** Late packets now cost less than punctual ones, and a worker runs fewer instructions. Do seven nodes keep the deadline at their share of full load,
 in the SYN burst, through a site's cut, a site's loss and the leader's death? One machine cannot generate that load.
+
+29 other Zen 4 machines ran with the default memory, round trips of 10 to 40 ms, and a SYN burst from second 40 to 100. Each fault hit the leader at about second 62. Every run is here, in order.
+All counted each acknowledged packet once, the sampled connections equalled the truth, and no sound node was fenced. The load was lowered after failures, and the nodes were chosen anew, twice, from the machines that had lost least to their hosts.
+
+| Build | Share of full load | Fault | Worst delay | Late records | Nodes' ns a packet | Cores taken from a node: median, most |
+|---|--:|---|--:|--:|--:|--:|
+| b384b2e3 | 100% | none | 75 s | 185 M of 240 M | 121 | 0.5, 2.2 |
+| b384b2e3 | 60% | site cut of 20 s | 46 s | 7.7 M of 148 M | 166 | 0.4, 1.1 |
+| b384b2e3 | 60% | site cut of 20 s | 50 s; 31 s before it | 39 M of 148 M | 171 | 0.6, 2.9 |
+| 1d174ee7 | 60% | leader's death | 57 s; 31 s before it | 45 M of 147 M | 161 | 0.7, 2.9 |
+| 1d174ee7 | 40% | site's loss | **27.4 s** | 0 of 92 M | 193 | 0.7, 1.7 |
+| 1d174ee7 | 40% | site cut of 20 s | **26.7 s** | 0 of 99 M | 183 | 0.5, 1.5 |
+
+**So on these machines the deadline holds through a site's cut or loss at 40% of full load, in one run each, and not at 60%.**
+
+| Phase, with no fault: seconds until half, 90% and all had finished | 100% | 60%, the third run |
+|---|--:|--:|
+| Shards have committed and answered, after the last tap | 8.1, 14.7, 16.2 | 2.2, 4.7, 7.3 |
+| Nodes' records are in the sink | 30.6, 46.4, 46.4 | 21.0, 22.0, 22.0 |
+| One record: typical, 99% | 28.8, 49.3 | 21.0, 25.7 |
+| **The last answer, to the limit** | **28 times, and growing** | **21 times** |
+
+| A node's cores, until 90% have analysed | 100% | 60% |
+|---|--:|--:|
+| Computing: workers | 5.30 | 4.13 |
+| Sending and receiving: the node; the tunnel and all else | 0.46; 1.15 | 0.44; 0.95 |
+| Disk | 0.12 | 0.17 |
+| Taken by the host | 0.62 | 0.92 |
+| Idle | 0.31 | 1.36 |
+
+**What stands in the way**
+
+1. **At full load the machines are busy.** A shard's batch takes 68 ms, and 146 of them need five of the six cores that the tunnel and the host leave. The profile is flat: the vectorised decoder and trains are a quarter of the machine, and no other function has 3%.
+2. **At 60%, one slow machine makes the late records.** In each of the three runs, a host took 1.8 to 3.9 of one node's cores for tens of seconds. In the first, the six other nodes were at most 3 s late, and had recovered about 30 s after the cut, while that one fell to 46 s.
+3. **Relief comes 10 to 30 s too late.** A node's rating goes by how busy its workers are, and waits longer while most nodes are busy. Shards then move only when the links have room. To rate a node by its lag instead was not tried.
