@@ -196,12 +196,20 @@ impl Folder {
         let mut freed = 0;
         while freed < bytes
             && self.retention.is_some()
-            && let Some((&name, own)) = self.files.iter().find(|(name, _)| name.standing == Standing::Kept)
+            && let Some((&name, own)) = self.oldest_kept()
         {
             freed += own.bytes * u64::from(!self.is_foreign(name));
             self.delete_if_own(name)?;
         }
         Ok(freed)
+    }
+
+    /// Of those that overlap, the one that was written first. So the mark of a gap outlasts the batches that it covers.
+    fn oldest_kept(&self) -> Option<(&FileName, &Known)> {
+        let mut kept = self.files.iter().filter(|(name, _)| name.standing == Standing::Kept).peekable();
+        let end = kept.peek()?.0.to;
+        let first = kept.next().into_iter();
+        first.chain(kept.take_while(|(name, _)| name.from < end)).min_by_key(|(_, own)| own.written_at)
     }
 
     /// A file whose head is damaged is taken for what its name says.

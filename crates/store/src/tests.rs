@@ -205,3 +205,22 @@ fn waiting_files_take_no_more_than_their_limit_and_are_deleted_once_answered() {
     assert!(write(&mut folder, 3));
     assert_eq!(names(&folder), [(2, Standing::Waiting), (3, Standing::Waiting)]);
 }
+
+#[test]
+fn the_mark_of_a_late_gap_expires_only_after_the_batches_that_it_covers() {
+    let (dir, now) = (tempfile::tempdir().unwrap(), SystemTime::now());
+    let file_bytes = write(dir.path(), 1, head(0), &slices(0)).metadata().unwrap().len();
+    let retention = Retention { age: HOUR, bytes: 6 * file_bytes };
+    let mut folder = Folder::new(dir.path(), "a.b", sharding().digest(), u64::MAX, Some(retention));
+    for second in 1..10 {
+        let now = now + Duration::from_secs(second);
+        if second == 4 {
+            folder.mark_lossy(1, head(second), at(1)..at(4), now).unwrap();
+        }
+        folder.write(1, head(second), None, &slices(second), now).unwrap();
+        let found = find(dir.path(), &query(&["10.0.0.7/32"]));
+        let mut doubtful = found.covered.within(at(1)..at(4)).filter(|_| second >= 4);
+        assert!(doubtful.all(|span| found.lossy.within(span.clone()).eq([span])), "at {second} s");
+    }
+    assert_eq!(seconds(&find(dir.path(), &query(&["10.0.0.7/32"])).covered), [[4, 10]]);
+}
