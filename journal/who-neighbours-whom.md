@@ -46,6 +46,9 @@ Jitter also reversed taps against their repeats, and 84 of the 400 losses then l
 A tester (a model) found that a middle mirror which keeps 80 to 99% put up to a fifth of the next link's loss on the sound link before it. It need only miss one of a lost segment's two transmissions.
 Most short connections show no other miss, so the report decides: twice the tap's missed share, times the loss behind it, is in doubt on both links. A record names the taps around a mirror that has skipped enough to explain its loss.
 Its misses in the other direction count too, and so does a retransmission that only the next tap shows. On Linux TCP that took the records which name the sound link from 12 to 3 of 1,780.
+Another tester (a model) showed that some of the rest could be decided: the middle tap had shown a last segment's original, and missed only the retry. That leaves no hole behind it, and the counts are those of a loss before it.
+A retry is now *due* at each middle tap that has shown its bytes earlier while the last tap lacks them, and counts there until that tap shows it. That left 2 of 1,780, and none of 188 in flaps.
+At first it counted twice after a timeout, where a held flight makes up for the same retry. The test's sound case found another fault: an early clock at the last tap credited the middle one with a repeat, although that one then showed only the retry.
 Distrusting a mirror at its first miss was not built, since one dropped frame would then cost a long connection all its links' loss.
 
 ## What is left

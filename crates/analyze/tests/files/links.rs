@@ -188,11 +188,45 @@ fn a_mirror_that_drops_a_hundredth_leaves_the_next_link_its_loss() {
     assert_eq!([listed["ab"], listed["bc"]], [Some(0); 2]);
 }
 
+/// The route goes round b for 400 ms of every 800.
+fn flapping() -> Series {
+    Series { segments: 10, middle_misses: |frame, _| frame.time_us / 400_000 % 2 == 0, ..Series::new(true) }
+}
+
 /// The taps show just what they would if the middle mirror paused, so nothing proves a bypass.
 #[test]
 fn a_route_that_flaps_round_the_middle_tap_gives_no_link_a_wrong_loss() {
-    let middle_misses = |frame: &Frame, _| frame.time_us / 400_000 % 2 == 0;
-    let (listed, _) = Series { segments: 10, middle_misses, ..Series::new(true) }.losses();
-    let is_right = |(link, lost): (&String, &Option<i64>)| lost.is_none_or(|lost| lost == 0 && link != "ba");
-    assert!(listed.contains_key("ba") && listed.iter().all(is_right), "{listed:?}");
+    let (listed, named) = flapping().losses();
+    let mut expected = rows([("ab", 0), ("bc", 0)]);
+    expected.extend(["ba", "cb"].map(|link| (link.to_owned(), None)));
+    assert_eq!(listed, expected);
+    assert!(named.keys().all(|&(_, down)| down == 0), "a sound link is named: {named:?}");
+}
+
+#[test]
+fn a_route_that_takes_only_the_retry_round_the_middle_tap_leaves_the_loss_behind_it() {
+    // The second IP ID of a server.
+    let middle_misses = |frame: &Frame, _| !frame.is_clients && frame.data[18..20] == [0, 2];
+    assert_eq!(Series { middle_misses, ..Series::new(true) }.losses(), truth());
+}
+
+/// A mirror that pauses changes no TTL behind it.
+#[test]
+#[should_panic(expected = "the bypass is not listed")]
+fn a_route_that_flaps_round_the_middle_tap_and_saves_a_router_is_a_link() {
+    let series = flapping();
+    let capture = |place: usize| {
+        let mut frames = series.frames(place);
+        let is_behind = |frame: &&mut Frame| place == if frame.is_clients { 2 } else { 0 };
+        for frame in frames.iter_mut().filter(is_behind) {
+            let sent = Frame { time_us: frame.time_us - 600, ..frame.clone() };
+            frame.data[TTL] += u8::from((series.middle_misses)(&sent, 0));
+        }
+        (NAMES[place], pcap(&frames))
+    };
+    let folder = Folder::of(&[0, 1, 2].map(capture));
+    folder.run("a b c");
+    let rows = folder.links(&NAMES).unwrap();
+    let is_bypass = |row: &serde_json::Value| row["upstream_tap"] == "c" && row["downstream_tap"] == "a";
+    assert!(rows.iter().any(is_bypass), "the bypass is not listed");
 }

@@ -239,6 +239,52 @@ fn a_middle_mirror_that_drops_a_few_packets_puts_no_loss_on_the_link_before_it()
     assert!(1_000 * undecidable <= 2 * UPLOADS, "{undecidable}");
 }
 
+/// The original's IP ID or timestamp at the middle tap shows that it got that far. Nothing follows it, so it leaves no hole.
+#[test]
+fn a_middle_tap_that_misses_the_retry_of_a_last_segment_leaves_the_loss_behind_it() {
+    let all = Upload::all(&[95]).into_iter().filter(|own| own.has_ids || own.has_timestamps);
+    let all = all.flat_map(|own| [40.0, 300.0].map(|rtt_ms| Upload { rtt_ms, ..own.clone() }));
+    for (upload, offset_ms) in all.flat_map(|own| [0.0, -3.0, 30.0].map(|ms| (own.clone(), ms))) {
+        for misses_handshake in [false, true] {
+            let c2s = past_middle_tap(&upload, offset_ms, 2, |packet| {
+                packet.is_retry(&upload) || (misses_handshake && packet.sighting.ms() < upload.sent_ms(0))
+            });
+            // Without the handshake, nothing excuses stamps that contradict the taps' order.
+            let may_be_null = misses_handshake && offset_ms != 0.0;
+            let named = c2s.lost_between.or(may_be_null.then_some((B, C)));
+            assert_eq!(named, Some((B, C)), "{upload:?} {offset_ms} {misses_handshake}");
+            assert_eq!((volume(&c2s), losses(&c2s)), (upload.volume(), [0, 1, 0].map(Some)));
+        }
+    }
+}
+
+/// If the last tap's clock is early, it is the first to show the retry.
+#[test]
+fn a_last_segment_is_lost_on_its_own_link_if_the_middle_tap_misses_nothing() {
+    for (upload, offset_ms) in Upload::all(&[95]).iter().flat_map(|own| [0.0, -3.0, 30.0].map(|ms| (own, ms)))
+    {
+        for (reach, link) in [(1, (A, B)), (2, (B, C))] {
+            let c2s = past_middle_tap(upload, offset_ms, reach, |_| false);
+            assert_eq!(c2s.lost_between, Some(link), "{upload:?} {offset_ms}");
+            assert_eq!((volume(&c2s), losses(&c2s)), (upload.volume(), [0, 1, 0].map(Some)));
+        }
+    }
+}
+
+/// A lost packet passes `reach` of the taps A, B and C.
+fn past_middle_tap(
+    upload: &Upload,
+    offset_ms: f64,
+    reach: usize,
+    is_missed: impl Fn(&Packet) -> bool,
+) -> Direction {
+    let show = |packet: &Packet| {
+        let shown = packet.along(route([&[A, B, C], &[C, B, A]], packet), reach).into_iter();
+        shown.filter(|own| own.tap != B || !is_missed(packet)).collect()
+    };
+    seen(upload, offset_ms, show).c2s
+}
+
 #[test]
 fn a_middle_mirror_that_drops_nothing_leaves_each_link_its_name() {
     for (seed, (reach, link)) in (0..200).flat_map(|seed| [(1, (A, B)), (2, (B, C))].map(|own| (seed, own))) {

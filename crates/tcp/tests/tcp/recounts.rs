@@ -74,7 +74,7 @@ fn is_wrong(scene: Scene, seed: u64, stack: Stack, has_far_clock: bool) -> Optio
     record.partial_reasons.is_empty().then_some(counts != truth || has_wrong_retransmissions)
 }
 
-/// The bounds are percentages of wrong records, with clocks within 3 ms and with clocks up to 120 ms apart: for headers with
+/// The bounds are numbers of wrong records, with clocks within 3 ms and with clocks up to 120 ms apart: for headers with
 /// IP IDs, with timestamps alone, and with neither. Only the last may make a record partial.
 #[track_caller]
 fn assert_bounds(scene: Scene, [with_ids, with_timestamps, bare]: [[u64; 2]; 3]) {
@@ -88,10 +88,7 @@ fn assert_bounds(scene: Scene, [with_ids, with_timestamps, bare]: [[u64; 2]; 3])
             let whole =
                 Vec::from_iter((0..UPLOADS).filter_map(|seed| is_wrong(scene, seed, stack, has_far_clock)));
             let wrong = whole.iter().filter(|&&is_wrong| is_wrong).count() as u64;
-            assert!(
-                100 * wrong <= bound * UPLOADS,
-                "{wrong} are wrong: {stack:?}, far clock {has_far_clock}"
-            );
+            assert!(wrong <= bound, "{wrong} are wrong: {stack:?}, far clock {has_far_clock}");
             assert!(whole.len() as u64 == UPLOADS || !(stack.has_ids || stack.has_timestamps), "{stack:?}");
         }
     }
@@ -143,34 +140,46 @@ fn a_ttl_that_changes_by_one_changes_no_count() {
     assert_bounds(Scene::TtlChangeByOne, [[0, 0]; 3]);
 }
 
-/// With clocks within 3 ms no record may be wrong or marked. With far ones, one in a hundred may be wrong.
+/// With clocks within 3 ms no record may be wrong or marked. With far ones, so many may be wrong for each kind of headers.
 #[track_caller]
-fn assert_right(scene: Scene) {
-    assert_bounds(scene, [[0, 1]; 3]);
+fn assert_right(scene: Scene, with_far_clock: [u64; 3]) {
+    assert_bounds(scene, with_far_clock.map(|most| [0, most]));
     let bare = Stack { has_ids: false, has_timestamps: false };
     assert!((0..UPLOADS).all(|seed| is_wrong(scene, seed, bare, false).is_some()), "a record is marked");
 }
 
 #[test]
 fn a_move_to_other_taps_changes_no_count() {
-    assert_right(Scene::Move(0));
-    assert_right(Scene::MoveToOneTap(0));
+    assert_right(Scene::Move(0), [0, 1, 0]);
+    assert_right(Scene::MoveToOneTap(0), [0, 2, 0]);
 }
 
 #[test]
 fn a_move_to_a_longer_or_shorter_route_changes_no_count() {
-    assert_right(Scene::Move(3));
-    assert_right(Scene::MoveToOneTap(-1));
+    assert_right(Scene::Move(3), [0; 3]);
+    assert_right(Scene::MoveToOneTap(-1), [0, 2, 0]);
 }
 
 #[test]
 fn sprayed_layers_change_no_count() {
-    assert_right(Scene::Layers);
-    assert_right(Scene::ShortLayers);
+    assert_right(Scene::Layers, [0; 3]);
+    assert_right(Scene::ShortLayers, [1, 2, 2]);
+}
+
+#[test]
+#[should_panic(expected = "are wrong")]
+fn a_move_changes_no_count_although_the_clocks_are_far_apart() {
+    assert_right(Scene::MoveToOneTap(0), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "are wrong")]
+fn sprayed_layers_change_no_count_of_a_short_connection_although_the_clocks_are_far_apart() {
+    assert_right(Scene::ShortLayers, [0; 3]);
 }
 
 /// With bare headers a forwarded segment looks just like a retransmission.
 #[test]
 fn a_handover_seldom_changes_a_count() {
-    assert_bounds(Scene::Handover, [[0, 0], [0, 1], [100, 100]]);
+    assert_bounds(Scene::Handover, [[0, 0], [0, 1], [UPLOADS; 2]]);
 }

@@ -112,11 +112,12 @@ fn other_clocks_and_further_taps_change_no_count() {
 
 #[test]
 fn spraying_on_one_clock_makes_reordering_null_only_where_there_is_some() {
-    for name in ["loss-after-tap", "reorder-before-tap"] {
+    for (name, most) in [("loss-after-tap", 0), ("reorder-before-tap", 27)] {
         let Some(scenario) = scenario(name) else { return };
         let variant = Variant { change: Change::Spraying, offset_ms: 0 };
         let records = variant.records(&scenario.feeds().unwrap()).unwrap();
-        assert_eq!(scenario.score(&records).matched, 240, "{name}");
+        let score = scenario.score(&records);
+        assert!(score.matched == 240 && score.null_reordered <= most, "{name}: {score:#?}");
         for own in scenario.verdicts(&records).iter().filter(|own| own.column[1] == "reordered") {
             assert!(own.reported.is_some() || own.truth > 0, "{name}: {:?} {:?}", own.id, own.column);
         }

@@ -68,6 +68,11 @@ impl Extras {
         }
     }
 
+    /// So many retries are no longer due at a vantage, since they count in another way.
+    pub(super) fn drop_due(&mut self, at: usize, retries: u32) {
+        self.repeats.get_mut(at).into_iter().for_each(|tally| tally.drop_due(retries));
+    }
+
     /// Forgets the tallies, but for their share of a [held flight](super::flight) and of the [balance](super::balance).
     pub(super) fn clear_tallies(&mut self) {
         let holds_flight = self.links.iter().any(|entry| entry.holds_flight);

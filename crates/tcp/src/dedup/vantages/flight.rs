@@ -115,7 +115,12 @@ impl Vantages {
         let owed = |at: usize| before[at].1.then_some(u32::from(before[at].0));
         let most = (0..before.len()).filter_map(owed).max().unwrap_or(0);
         let shown = |at: usize| owed(at).map_or(0, |owed| most - owed);
-        self.edit_extras(|extras| (0..before.len()).for_each(|at| extras.leave_out(at, shown(at))));
+        self.edit_extras(|extras| {
+            for at in 0..before.len() {
+                extras.leave_out(at, shown(at));
+                extras.drop_due(at, owed(at).unwrap_or(0));
+            }
+        });
         self.list.iter_mut().for_each(|own| own.missed_repeats = 0);
         self.keep_losses(ack, false);
         self.list.iter_mut().zip(&before).for_each(|(own, &(missed, _))| own.missed_repeats = missed);

@@ -331,6 +331,7 @@ impl Vantages {
         context: &SegmentContext,
     ) {
         let (next, precedes_join) = (self.list[at].stream.next, self.precedes_join(segment));
+        self.extras.iter_mut().for_each(|extras| extras.drop_due(at, repeats));
         let is_stranded = self.is_in_held_flight(segment);
         if is_stranded {
             self.add_stranded(at, repeats, context);
@@ -376,8 +377,10 @@ impl Vantages {
 
     /// The repeats that only a link's upstream tap has shown since the route last changed.
     fn unrepeated(&self, &Hop { up, down, at, .. }: &Hop) -> u32 {
-        let counted =
-            |vantage: &Vantage, at: usize| i64::from(vantage.repeats()) - i64::from(self.tally(at).left_out);
+        let counted = |vantage: &Vantage, at: usize| {
+            let RepeatTally { due, left_out, .. } = self.tally(at);
+            i64::from(vantage.repeats()) + i64::from(due) - i64::from(left_out)
+        };
         (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32
     }
 

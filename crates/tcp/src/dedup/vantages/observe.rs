@@ -186,6 +186,9 @@ impl HalfConnection {
             let repeats = vantages.list[at].repeats().saturating_sub(own_before.repeats);
             if repeats > 0 {
                 vantages.note_repeats(at, segment, repeats, is_first, context);
+                if vantages.list.len() > 2 {
+                    vantages.note_due_retry(&sighting, is_first, self, context);
+                }
             }
             if was_in_series && !vantages.precedes_join(segment) {
                 vantages.tally_retransmission(at, segment, context);
@@ -464,7 +467,9 @@ impl HalfConnection {
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
         let mut is_new = sighting.is_new() && !sighting.is_renumbered;
         let is_original = !own.is_old() && vantages.follow_original(sighting);
-        let followed = match own.is_old() || (is_anew && !is_original) {
+        let is_followed =
+            own.is_old() || (is_anew && !is_original) || vantages.is_credited_repeat(sighting.at, segment);
+        let followed = match is_followed {
             true => vantages.follow_resend(sighting, &own, self, &context),
             false => Some(VantageSet::default()),
         };

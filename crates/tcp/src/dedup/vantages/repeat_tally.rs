@@ -31,12 +31,16 @@ pub(super) struct RepeatTally {
     raised: u16,
     /// ...nor that it has [missed much](super::Vantages::misses_much).
     pub(super) was_partial: bool,
+    /// The retries that are [due](super::Vantages::note_due_retry) at its vantage, and have not shown there.
+    pub(super) due: u32,
+    /// The end of the latest.
+    due_end: Option<SeqNumber>,
 }
 
 /// The vantage has missed the direction's start, and so an unknown number of repeats.
 const LATE: u16 = u16::MAX;
 
-stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4, stranded @ 5, is_behind_cut @ 5, raised @ 6, was_partial @ 6 });
+stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4, stranded @ 5, is_behind_cut @ 5, raised @ 6, was_partial @ 6, due @ 6, due_end @ 6 });
 
 impl RepeatTally {
     /// Takes in what a vantage has counted alone. Of its repeats it is only known whether it `has_selective` ones.
@@ -57,6 +61,18 @@ impl RepeatTally {
             (self.selective, self.hashes) = (self.selective.saturating_add(count), self.hashes | hash);
             (self.run, self.run_end) = (earlier.saturating_add(count), Some(segment.end()));
         }
+    }
+
+    /// A further try adds none while one is due, since the earlier may have been lost before the vantage.
+    pub(super) fn await_retry(&mut self, segment: &Segment) {
+        if self.due_end.is_none_or(|end| !end.is_after(segment.seq())) {
+            (self.due, self.due_end) = (self.due.saturating_add(1), Some(segment.end()));
+        }
+    }
+
+    pub(super) fn drop_due(&mut self, count: u32) {
+        self.due = self.due.saturating_sub(count);
+        self.due_end.take_if(|_| self.due == 0);
     }
 
     /// What is left of it after a route change, if a link `holds_flight` or not.

@@ -112,13 +112,20 @@ impl Resends {
         self.open.iter().filter(is_awaited).filter(is_later).count() as u32
     }
 
-    /// Whether a vantage with a slow clock may yet show the original of what it is credited with. Only the general path looks for that.
+    /// Whether a vantage with a slow clock may yet show what it is credited with, or its original. Only the general path looks for those.
     #[inline]
     pub(super) fn awaits_original(&self, list: &[Vantage]) -> bool {
         let trails = |resend: &Resend, at: usize| {
             resend.credited.contains(at) && resend.end.is_after(list[at].stream.next)
         };
-        self.open.iter().any(|resend| !resend.is_repeat && (0..list.len()).any(|at| trails(resend, at)))
+        self.open.iter().any(|resend| (0..list.len()).any(|at| trails(resend, at)))
+    }
+
+    fn is_credited_repeat(&self, at: usize, segment: &Segment) -> bool {
+        self.open.iter().any(|own| {
+            (own.is_repeat && own.credited.contains(at) && own.stamp != 0)
+                && (own.start, own.end, own.stamp) == (segment.seq(), segment.end(), stamp(segment))
+        })
     }
 
     fn find_original(&mut self, list: &mut [Vantage], at: usize, segment: &Segment) -> bool {

@@ -1,11 +1,12 @@
 //! Decides which sightings in a series are retransmissions, and which vantages they have passed.
 
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::{Flags, Marks, Segment};
 
 use super::{Resends, skips_id};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::Fingerprint;
 use crate::dedup::vantages::Vantages;
+use crate::dedup::vantages::route::Hop;
 use crate::dedup::vantages::set::VantageSet;
 use crate::dedup::vantages::sighting::PlacedSighting;
 use crate::dedup::vantages::vantage::Vantage;
@@ -103,12 +104,67 @@ impl Vantages {
         })
     }
 
+    /// Takes in a repeat. If a middle tap has shown its bytes earlier and the last one lacks
+    /// them, they were lost behind that tap. So the retry counts there even if its mirror drops it, or the route takes it round.
+    #[cold]
+    pub(in crate::dedup::vantages) fn note_due_retry(
+        &mut self,
+        sighting: &PlacedSighting,
+        is_first: bool,
+        sender: &HalfConnection,
+        context: &SegmentContext,
+    ) {
+        let PlacedSighting { at, segment, fingerprint, .. } = *sighting;
+        let is_older = |own: &Vantage| {
+            let silence = segment.short_time() - own.latest;
+            let has_older_headers = match segment.marks.any(Marks::TIMESTAMPS) {
+                // A greater lead is that of a device which sets the timestamps.
+                true if segment.ts_val() != own.ts_val => {
+                    segment.ts_val() - own.ts_val <= silence.saturating_add(context.lag) / TICK
+                }
+                _ => !sender.traits.ids_may_be_random() && fingerprint.is_numbered_after(own.fingerprint),
+            };
+            has_older_headers || silence > context.lag
+        };
+        let has_original = |own: &Vantage| {
+            (own.has_position && is_older(own))
+                && !own.stream.start.is_after(segment.seq())
+                && !segment.end().is_after(own.stream.next)
+                && own.stream.first_hole_in(segment.seq(), segment.end()).is_none()
+        };
+        let is_left_out = self.precedes_join(segment) || self.is_in_held_flight(segment);
+        if (is_left_out || segment.flags.any(Flags::SYN)) || !self.active().any(has_original) {
+            return;
+        }
+        let hops = self.hops(None);
+        let is_lost = hops.last().is_some_and(|&Hop { down, .. }| {
+            // With an early clock, it has shown the retry already.
+            (is_first && down.has_yet_to_show(segment.seq()))
+                || (down.fingerprint == fingerprint && !down.has_bare_headers())
+        });
+        let onward = hops.iter().skip_while(|hop| hop.at[0] != at);
+        let passed = onward.take_while(|hop| is_lost && !hop.may_skip_tap && has_original(hop.down));
+        let passed: VantageSet =
+            passed.map(|hop| hop.at[1]).filter(|&other| !self.is_credited_repeat(other, segment)).collect();
+        drop(hops);
+        for other in (0..self.list.len()).filter(|&other| passed.contains(other)) {
+            self.edit_extras(|extras| extras.tally(other).await_retry(segment));
+        }
+    }
+
     /// Takes in any other sighting. Returns whether it is the original of a retransmission that a fast clock has shown first.
     #[inline]
     pub(in crate::dedup::vantages) fn follow_original(&mut self, sighting: &PlacedSighting) -> bool {
         self.resends
             .as_mut()
             .is_some_and(|resends| resends.find_original(&mut self.list, sighting.at, sighting.segment))
+    }
+
+    /// Whether a segment has the very headers of a repeat that vantage `at` is credited with. If it continues that vantage's
+    /// stream, the original was lost before it.
+    #[inline]
+    pub(in crate::dedup::vantages) fn is_credited_repeat(&self, at: usize, segment: &Segment) -> bool {
+        self.resends.as_ref().is_some_and(|resends| resends.is_credited_repeat(at, segment))
     }
 
     /// How many retransmissions another vantage has shown that were sent after a sighting.
