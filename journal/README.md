@@ -17,7 +17,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Layout](layout.md) | The crates and the vocabulary, with the old words that these entries use. |
 | [Installing from Git](installing.md) | The tools' manifests lie in hidden folders, so that Cargo finds only the product's binary. |
 | [Benchmark method](benchmark-method.md) | `bench` runs a hundredth of full load, paced, because running flat out flatters it. |
-| [From the wire to the sink](from-the-wire.md) | `bench --wire` times the capture against a twin veth. It gives 4.6 times 0.8.0's figure, where the aim was 5 to 7. |
+| [From the wire to the sink](from-the-wire.md) | `bench --wire` times the capture against a twin veth. It gives 4.7 times 0.8.0's figure, where the aim was 5 to 7. |
 | [Compiler flags and the idle cost](flags-and-idle-cost.md) | Keep thin LTO and the timers: neither change gained anything. |
 | [Traffic generator](traffic-generator.md) | A connection is a pure function of the seed, so 140 taps agree without talking. |
 | [Generating in lanes](generating-in-lanes.md) | A heavy generating tap uses several threads and works ahead, so it keeps up on slow cores. |

@@ -1,6 +1,6 @@
 # From the wire to the sink
 
-**The aim was 7 times 0.8.0's packets per CPU-second, and 5 at least. It is missed: the figure is [4.6](#a-second-look).** Plain `bench` was to gain 5%, and lost 9%.
+**The aim was 7 times 0.8.0's packets per CPU-second, and 5 at least. It is missed: the figure is [4.7](#at-full-length).** Plain `bench` was to gain 5%, and lost 9%.
 
 ## Problem
 `bench` left out capture, which was four fifths of the cost. A veth receives inside its sender's system call, and these kernels do not account for softirqs apart.
@@ -102,10 +102,24 @@ A gate that does nothing costs 30 ns there, the clock 60, the length's helper 30
 
 The first patch was made on an unpublished trial of the first row. Both show that added branches cost what the helper does.
 
+## At full length
+Alternating runs of 50 s on the EPYC. The host kept the machine waiting for 63 to 147 CPU-seconds in each but the last, which waited for 0.25. So that one's 5.8 times is no fair pair.
+
+| ns a packet | 0.8.0 | 9e3f4fb5 |
+|---|---|---|
+| kernel's capture | 1,934, 1,880, 1,950 | 179, 179, 145 |
+| agents | 313, 301, 313 | 131, 133, 111 |
+| nodes | 200, 194, 205 | 208, 212, 166 |
+| **M packets per CPU-second** | 0.41, 0.42, 0.40 | **1.91, 1.89, 2.35** |
+
+One tap took 6.19 M frames/s for a minute on 2.56 cores there, with 24 queues: 193 ns in the kernel and 220 in the agent. An earlier build had taken 2.2, on another day. Why is not known.
+On a Xeon at a load average of 40, with 12 queues, 6.19 M took 1.35 cores and 6.33 M took 1.43.
+
 ## Two surprises
 **With 14 taps in VXLAN, every record was partial.** The rig gives all ports one Ethernet address, and the gate knew only eight of the host's IP addresses. So the ninth to the fourteenth port passed every frame up the stack, and their senders fell up to 5.4 s behind.
 The first eight mirrors therefore ended about 4 s before the rest, were dark, and marked all 382,110 records. All 51,064,279 frames were counted. `packets` was 0.1% too high, with copies that came seconds late.
 The gate now spreads the addresses over 256 tables of eight by a hash. A kernel's hash map would have no bound, but costs a helper's call, and agents would have to agree on who deletes from it.
+With that, VXLAN and ERSPAN pass with no sender over 52 ms late, in one run of 12 s each.
 
 **Plain `bench` has two partial records, where 0.8.0 has none.** Both connections have neither IP IDs nor timestamps, and a flight between two taps in series when the capture starts. They are `ambiguous`, and rightly:
 both releases count 4,441 and 487 packets for the true 4,437 and 485, with 3 and 2 retransmissions too many. 0.8.0 does not say so.
