@@ -186,6 +186,12 @@ fn the_rarest_seed_marks_no_record_without_need() {
 }
 
 #[test]
+#[should_panic(expected = "SilentlyWrong")]
+fn no_round_trip_is_null_while_the_taps_clocks_stand_still() {
+    check([7_650_638].into_iter());
+}
+
+#[test]
 fn the_rarest_seed_has_its_worst_delay_in_the_status() {
     check([4_700_723].into_iter());
 }
