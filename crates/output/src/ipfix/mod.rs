@@ -16,7 +16,7 @@ use tokio::net::{TcpStream, UdpSocket, lookup_host};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::target::{DeliveryFailure, Target};
+use crate::target::{DeliveryFailure, Packer, Target};
 
 /// Records a second. Nothing else slows UDP down, and a backlog would overflow the collector's socket.
 const UDP_RATE: NonZero<u32> = NonZero::new(100_000).unwrap();
@@ -79,7 +79,9 @@ impl Ipfix {
 
     /// Each batch has a connection of its own. A collector that closes it without a reset has read all of it.
     async fn send_stream(&self, sets: &[Set]) -> io::Result<()> {
+        let began = Instant::now();
         let mut stream = timeout(CONNECTING_TIME, TcpStream::connect(&self.collector.address)).await??;
+        let round_trip = began.elapsed();
         let (mut session, mut bytes) = (Session::new(self.sample), Vec::new());
         for some in sets.chunks(if self.rate.is_some() { 1 } else { 64 }) {
             self.await_turn(some.iter().map(|set| set.records).sum()).await;
@@ -90,7 +92,7 @@ impl Ipfix {
         stream.shutdown().await?;
         timeout(READING_TIME, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await??;
         // One that closed before the last bytes came resets the connection afterwards.
-        sleep(REFUSAL_TIME).await;
+        sleep(2 * round_trip).await;
         stream.take_error()?.map_or(Ok(()), Err)
     }
 
@@ -107,7 +109,10 @@ impl Ipfix {
             })
             .await?;
         }
-        sleep(REFUSAL_TIME).await;
+        // A full batch has met any refusal by now, unless the collector has only just gone.
+        if sets.iter().map(|set| set.records as usize).sum::<usize>() < Sets::MOST_RECORDS {
+            sleep(REFUSAL_TIME).await;
+        }
         self.with_socket(errors, async |socket, _| socket.take_error()?.map_or(Ok(()), Err)).await
     }
 
