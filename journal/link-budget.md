@@ -81,6 +81,15 @@ After 60 s the cut site's taps had been given up on, so their backlog was refuse
 - In the feeds' last 10 s, the worst delay was 19.6 to 24.1 s, against 19 to 22 s on the narrowed links before the cut. The run with the last fence had 26.2 s. After 60 s, shards were still moving back.
 - In some runs a capacity was still cut without need, or shards stayed uneven.
 
+With late packets only counted, 13c51d89 ran all four again, four at a time beside the fault test. No record was late, and no sound node was fenced.
+
+| Cut, room | Worst delay, s | In the feeds' last 10 s | Before the cut |
+|---|---|---|---|
+| 20 s, 1.6 | 24.3; 24.1; 26.0 | 19.9 to 22.2 | 19.9 to 20.1 |
+| 20 s, 2 | 24.5; 24.4; 24.1 | 19.9 to 20.8 | 19.2 to 20.1 |
+| 60 s, 1.6 | 24.5; 26.4; 24.4 | 20.7 to 21.0 | 20.1 to 20.6 |
+| 60 s, 2 | 24.9; 24.4; 24.1 | 19.0 to 20.6 | 19.5 to 20.0 |
+
 ## What remains
 An independent tester, a model, saw a sound node fenced for silence on links of 1.2 Mb/s, where 0.8.0 fenced none, in one run each. That was not traced. Reports share the link's queue,
 and the least window is 0.4 s of such a link.
