@@ -178,3 +178,15 @@ Release builds, with two of these clusters on four cores of a shared machine. Ea
 |---|--:|--:|
 | 96, 60,000 a second | 95–98 | 94–95 |
 | 160, 200,000 | 155–162; alone, 155–159 | 148–155 |
+
+## Checks of the whole, with late packets only counted
+
+| Check | Build | Result |
+|---|---|---|
+| The fault test | 13c51d89 | 138 of 138. On 32da3c22, `overload` had failed twice and `site-20s-follower` once |
+| 150 new seeds of each of 8 families, and 1,500 more of the eighth, without `checked` | 13c51d89 | 4 of 2,700 failed. Three have round trips that are null without need, and one is [a fault of the model](known-bugs.md#seen-once-or-suspected) |
+| Upgrades from 0.8.0 | 13c51d89 | Both pass |
+| 106 scripts of earlier bugs | ecdecee0 | 92 pass, and 10 fail in their set-up. Of the other four, slow reads are a known issue, Kafka's quota timed out as before, and one counts traffic that is now rightly left out after a gap of a day |
+
+The fourth is a fault of counting late, with default settings, on 32da3c22 too. Twenty connections that had begun earlier showed one direction at each of two taps, and the packet that tied them was cut off for 19 s.
+They gave 40 partial rows. 0.8.0 joined such halves when it read them.
