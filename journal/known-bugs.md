@@ -1,6 +1,6 @@
 # Every known bug
 
-The manual lists [those that are open](../README.md#known-issues). This page has the rest.
+The manual lists [those that are open](../docs/known-issues.md). This page has the rest.
 
 ## Seen once, or suspected
 

@@ -102,5 +102,5 @@ All 2,292 entries were the same. No number differed by a factor of 20, so none h
 
 5. It shared 16 cores with compilers and other clusters, at a load of up to 1,200. `nice` gave it no priority, because the kernel groups processes by session. Most failures were late records and refused packets, and no whole record was wrong.
    Seven scenarios failed `CountedOnce`. Each of those had ended with files in the outbox or connections still open.
-6. Both failures came in the first 90 s, at a load near 400, and both runs were exact and on time. In `resume-after-eviction` a shard gave no answer for 4.15 s, though it had moved after 1.8 s: a [known issue](../README.md#known-issues).
+6. Both failures came in the first 90 s, at a load near 400, and both runs were exact and on time. In `resume-after-eviction` a shard gave no answer for 4.15 s, though it had moved after 1.8 s: a [known issue](../docs/known-issues.md).
    In `site-away-leader`, 2,424 `tap_behind` records were exported before they were due. A busy node [may do that](../docs/promises.md#while-a-tap-is-behind), and the fault test [did not allow for it](early-exports.md#the-fault-test-and-busy-nodes).

@@ -64,7 +64,7 @@ A letter is one run on that build, and **bold** ones failed. Seeds lie between 7
 
 ## Verdicts
 
-"Held" means in these runs. It says nothing of the [known issues](../README.md#known-issues), which were not rerun.
+"Held" means in these runs. It says nothing of the [known issues](../docs/known-issues.md), which were not rerun.
 
 | Promise | Verdict | Evidence |
 |---|---|---|

@@ -50,7 +50,7 @@ No acknowledged packet was lost or doubled, and reports have every minute. Most 
 
 The script failed twice while it was written, and was changed each time:
 - A first run, from 80ce08a3 alone with seed 95885, resumed the files without `--complete`, which the changelog asks for. Every packet was there, but 887 records were `unwatched`, and 3,286 had a needless
-  `after_gap`. That is a [known issue](../README.md#known-issues). Its live cluster passed.
+  `after_gap`. That is a [known issue](../docs/known-issues.md). Its live cluster passed.
 - With seed 81792 it demanded that reports have all the records' packets, also from ea96e91's live taps. That release summed only whole records, as its upgrade steps say. Its minutes had exactly their 146,348 packets.
   For that release the script now demands only the whole records' packets.
 

@@ -10,7 +10,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-KNOWN_ISSUES = Path("README.md")
+KNOWN_ISSUES = Path("docs/known-issues.md")
 
 
 def tracked(*patterns: str) -> list[Path]:
@@ -38,7 +38,7 @@ def broken_links() -> Iterator[str]:
 def mislisted_tests() -> Iterator[str]:
     sources = "".join(path.read_text() for path in tracked("crates/*.rs", "tools/*.rs"))
     expected_failures = set(re.findall(r"(?ms)^\s*#\[should_panic.*?\bfn (\w+)", sources))
-    last_cells = re.findall(r"(?m)\|([^|\n]*)\|$", KNOWN_ISSUES.read_text().partition("\n## Known issues")[2])
+    last_cells = re.findall(r"(?m)\|([^|\n]*)\|$", KNOWN_ISSUES.read_text())
     listed = set(re.findall(r"`(\w+)`", "".join(last_cells)))
     for test in sorted(expected_failures - listed):
         yield f"{KNOWN_ISSUES} lacks {test}, which is expected to fail"
