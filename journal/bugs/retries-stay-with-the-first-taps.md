@@ -1,6 +1,6 @@
 # A handshake that succeeded left its retries in the row of its first taps
 
-**Found by** the [oracle for answers](../../docs/testing.md#answers-against-the-records), which a model wrote.
+**Found by** the [oracle for answers](../../docs/testing.md#longer-checks), which a model wrote.
 
 **How it showed.** In `report loss --by pair`, a pair had 7 `handshake_retries` where its records had at least 8.
 
