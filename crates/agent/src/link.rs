@@ -153,7 +153,7 @@ impl Session for NodeLink {
     fn handle_connect_error(&mut self, error: io::Error) {
         let trouble = Trouble::Unreachable(error.kind());
         if error.kind() == ErrorKind::Unsupported && self.shared.state.lock().buffer.is_holding() {
-            self.shared.state.lock().met_other_release = Some(crosstap_host::clock::wall_time().as_capture());
+            self.shared.state.lock().has_met_other_release = true;
             self.shared.state.lock().answering_nodes.insert(self.node);
             return self.log(trouble, &format!("holding packets until the nodes are upgraded: {error}"));
         }

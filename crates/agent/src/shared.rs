@@ -41,8 +41,8 @@ pub struct SharedTapState {
     has_guessed_wrong: bool,
     /// Nodes that answered with another cluster's certificate or another protocol version.
     pub incompatible_nodes: BTreeSet<usize>,
-    /// When this successor last met a node of another release, which its predecessor is taken to feed.
-    pub met_other_release: Option<CaptureTime>,
+    /// This successor has met a node of another release, which its predecessor is taken to feed.
+    pub has_met_other_release: bool,
     /// The nodes that answered the latest call, in whichever release's protocol.
     pub answering_nodes: BTreeSet<usize>,
     /// Where else to call some nodes, by name.
@@ -74,14 +74,9 @@ impl SharedTapState {
     /// From when on another agent delivers the tap's packets if this one ends now: its successor, or the predecessor
     /// that it has not replaced yet. A successor that has met no node cannot know that it has one.
     pub fn other_agent_from(&self) -> Option<CaptureTime> {
-        let has_predecessor = self.buffer.waits_for_predecessor()
-            || (self.buffer.is_holding() && self.met_other_release.is_some());
+        let has_predecessor =
+            self.buffer.waits_for_predecessor() || (self.buffer.is_holding() && self.has_met_other_release);
         self.buffer.replaced_from().or(has_predecessor.then_some(CaptureTime::ZERO))
-    }
-
-    /// Agents up to 0.7.0 do not announce their [presence](crate::company), so their nodes have to stand for them.
-    fn was_fed_by_other_release(&self, time: CaptureTime) -> bool {
-        self.met_other_release.is_some_and(|met| time < met)
     }
 
     pub fn take_pending_writes(&mut self) -> PendingWrites {
@@ -143,7 +138,7 @@ impl SharedTap {
             guess: None,
             has_guessed_wrong: false,
             incompatible_nodes: BTreeSet::new(),
-            met_other_release: None,
+            has_met_other_release: false,
             answering_nodes: BTreeSet::new(),
             other_addresses: BTreeMap::new(),
             connect_error: None,
@@ -363,9 +358,7 @@ impl SharedTap {
             let kind = match status {
                 AckStatus::Refused | AckStatus::Dropped if is_doubtful => SpoolKind::Doubtful,
                 AckStatus::Refused | AckStatus::Dropped => SpoolKind::Lost,
-                AckStatus::Overlap if is_doubtful && !state.was_fed_by_other_release(step_start) => {
-                    SpoolKind::Discarded
-                }
+                AckStatus::Overlap if is_doubtful => SpoolKind::Discarded,
                 AckStatus::Overlap | AckStatus::Counted => continue,
             };
             state.spool_queue.push(SpoolPlace { step_start, kind }, slice);
