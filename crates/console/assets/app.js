@@ -17,6 +17,7 @@ const VIEWS = new Map([
   ["health", { content: health, filters: ["tap"] }],
   ["connections", { content: connections, filters: FILTERS, hasForm: true }],
 ]);
+const ALL_FILTERS = [...new Set([...VIEWS.values()].flatMap((view) => view.filters))];
 const RANGES = ["15m", "1h", "6h", "24h", "7d"];
 const PROBLEMS_SHOWN = 10;
 const REFRESH_MS = 10_000;
@@ -25,14 +26,20 @@ const SEARCH_FRESH_MS = 25_000;
 
 let refresh;
 
+// A tab keeps even the filters that its view cannot apply, for the way back. One link has no overview.
+function tabLink(view) {
+  const kept = ALL_FILTERS.filter((name) => view !== "overview" || name !== "link");
+  return linkTo(view, Object.fromEntries(kept.map((name) => [name, state()[name]])));
+}
+
 function showHeader(view, sink) {
-  const { range = "1h", from, to, tap, site } = state();
+  const { range = "1h", from, to } = state();
   const time = sink?.period;
   const pinned = Boolean(from || to);
   const tab = (text, href, current, title) => html("a", { href, title, "aria-current": current && "page" }, text);
   const title = (name) => name[0].toUpperCase() + name.slice(1);
   document.title = `${title(view)} · crosstap`;
-  document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), linkTo(name, { tap, site: VIEWS.get(name).filters.includes("site") ? site : null }), name === view)));
+  document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), tabLink(name), name === view)));
   document.getElementById("ranges").replaceChildren(
     ...RANGES.map((name) => tab(name, changed({ range: name, from: null, to: null }), !pinned && name === range)),
     ...(sink?.pin ? [tab("Pin", changed({ range: null, ...sink.pin }), pinned, "Fix the finished minutes in the address, to share this view")] : []),
@@ -71,8 +78,12 @@ function unappliedCards(name) {
   const isApplied = ([key, value]) => (key === "view" ? value === name : known.includes(key) && value === state()[key]);
   const others = [...new URLSearchParams(location.search)].filter((entry) => !isApplied(entry));
   const text = others.map((entry) => entry.join("=")).join(", ");
+  const areKept = others.every(([key]) => ALL_FILTERS.includes(key) && !known.includes(key));
+  const without = changed(Object.fromEntries(others.map(([key]) => [key, known.includes(key) ? state()[key] : null])));
+  const unknown = card("Not applied", areKept ? "This view has no such filter. It is kept for the other tabs." : "This view does not know this part of its address.",
+    html("p", {}, html("span", { class: "warn name" }, text), " ", html("a", { href: without }, "Remove")));
   const unused = state().range && state().from ? [card("Not applied", "", html("p", { class: "warn" }, "Range has no effect while From is filled in."))] : [];
-  return others.length ? [card("Not applied", "This view does not know this part of its address.", html("p", { class: "warn" }, text)), ...unused] : unused;
+  return others.length ? [unknown, ...unused] : unused;
 }
 
 // The warning is in the header, so that it shows however far the page is scrolled. A range with an end never grows old.

@@ -10,6 +10,7 @@ const FIELDS = [
   ["address", "Address, address:port or prefix", 44],
   ["peer", "Peer", 36],
   ["port", "Port", 5],
+  ["isn", "Client's ISN", 10],
   ["tap", "Seen at", 9],
   ["c2s-tap", "Client seen at", 9],
   ["s2c-tap", "Server seen at", 9],

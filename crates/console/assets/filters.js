@@ -9,13 +9,20 @@ const TIMES = [["from", "From (UTC)", "2027-01-05 09:30"], ["to", "To (UTC)", "t
 const COMPARE = ["compare", "Compare with earlier", "such as 1d"];
 // A longer value, such as a link between two long names, gets a line of its own.
 const SHORT_VALUE = 24;
+// The pages print a period, and a connection's ends, as one text. Pasted into the first field, it fills in both.
+const PAIRS = [["from", " to ", "to"], ["address", " → ", "peer"]];
 
 // Applies what was typed in every form of the page, whichever of them was submitted.
 export function applyForms(event) {
   event.preventDefault();
   const valueOf = (field) => ((field.type !== "checkbox" || field.checked) && field.value.trim()) || null;
   const fields = [...document.querySelectorAll("#filters [name], main form [name]")];
-  go(changed(Object.fromEntries(fields.map((field) => [field.name, valueOf(field)]))));
+  const typed = Object.fromEntries(fields.map((field) => [field.name, valueOf(field)]));
+  for (const [first, between, second] of PAIRS) {
+    const ends = typed[first]?.split(between);
+    if (ends?.length === 2) [typed[first], typed[second]] = ends;
+  }
+  go(changed(typed));
 }
 
 // `names` are the filters that the view takes from this form.

@@ -49,8 +49,8 @@ export class Refusal extends Error {
     const capital = (words) => words.charAt(0).toUpperCase() + words.slice(1);
     const labelOf = (name) => document.querySelector(`form [name="${name}"]`)?.closest("label").firstChild.textContent || capital(name);
     const [, value, name, cause = text] = text.match(/^invalid value '(.*)' for '--([\w-]+)[^']*'(.*)/) ?? [];
-    // The server takes the peer as a second address.
-    const field = name && labelOf(name === "address" && value !== state().address ? "peer" : name);
+    // The server takes the peer as a second address, and either as an endpoint if it has a port.
+    const field = name && labelOf(!["address", "endpoint"].includes(name) ? name : value === state().address ? "address" : "peer");
     super(name ? `“${value}” does not fit the field ${field}${cause.replace(", in quotes for the shell", "")}`
       : capital(cause.replace(/(?<=^| )--([a-z-]+)/g, (_, option) => `the field ${labelOf(option)}`)));
   }

@@ -1,7 +1,6 @@
 //! The JSON that the page asks for. Parameters are the options of `crosstap report`, `records` and `connections`.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +20,7 @@ use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
     Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, ReportKind,
     ReportTable, TimeRange, Translation, Verdict, community_id, find_connections, find_records,
-    latest_minute, pause_notes, reached, report_with_open,
+    latest_minute, pause_notes, port_of, reached, report_with_open,
 };
 use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, Micros};
@@ -92,7 +91,8 @@ async fn describe_sink(
     let latest = latest_minute(&sink).await?;
     let reached = OptionFuture::from(latest.map(|minute| reached(&sink, minute))).await.transpose()?;
     let now = crosstap_host::clock::wall_time().as_capture();
-    let ShownMinutes { minutes, finished } = asked.resolve(latest, now)?;
+    let ShownMinutes { minutes, finished } =
+        asked.resolve(latest, now).map_err(|why| ErrorResponse(StatusCode::BAD_REQUEST, why))?;
     let text = Value::Time;
     let span = |minutes: Range<u64>| json!({ "from": text(minute_start(minutes.start)), "to": text(minute_start(minutes.end)) });
     Ok(Json(json!({
@@ -371,7 +371,7 @@ impl Latest {
 /// Lets an `address` have a port, as the pages show it.
 fn with_endpoints(mut parameters: Parameters) -> Parameters {
     for (name, value) in &mut parameters.0 {
-        if name == "address" && value.parse::<SocketAddr>().is_ok() {
+        if name == "address" && port_of(value).is_some() {
             *name = "endpoint".into();
         }
     }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use crosstap_export::TapHealth;
 use crosstap_export::layout::minute_of;
-use crosstap_report::{ReportError, TimeRange};
-use crosstap_timing::{CaptureTime, MINUTE, Micros};
+use crosstap_report::text::Value;
+use crosstap_report::{TimeRange, TypedRange};
+use crosstap_timing::{CaptureTime, DurationError, MINUTE, Micros, parse_duration};
 
 /// A running cluster's latest minute ended less than this many minutes ago.
 const SILENT_MINUTES: u64 = 2;
@@ -17,10 +18,19 @@ const OLD: Micros = TapHealth::INTERVAL.times(2);
 #[derive(clap::Args)]
 pub struct PageRange {
     #[command(flatten)]
-    time: TimeRange,
+    time: TypedRange,
     /// Its length, if it has no `from`.
-    #[arg(long, default_value = "1h", value_parser = crosstap_timing::parse_duration)]
+    #[arg(long, default_value = "1h", value_parser = parse_length)]
     range: Duration,
+}
+
+fn parse_length(text: &str) -> Result<Duration, String> {
+    match parse_duration(text) {
+        Ok(Duration::ZERO) | Err(DurationError::Unreadable(_)) => {
+            Err("write a length of time above zero with its unit, such as 15m, 6h or 7d".into())
+        }
+        length => length.map_err(|error| error.to_string()),
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -37,20 +47,22 @@ impl PageRange {
         &self,
         latest: Option<CaptureTime>,
         current_time: CaptureTime,
-    ) -> Result<ShownMinutes, ReportError> {
+    ) -> Result<ShownMinutes, String> {
         let end = latest.map(|latest| latest + MINUTE);
-        let to = self.time.to.or(end);
-        let from = self.time.from.or(to.map(|to| to.saturating_sub(Micros::from_duration(self.range))));
+        // The page prints times without their day, also of recorded traffic.
+        let typed = self.time.resolve(end.unwrap_or(current_time));
+        let to = typed.to.or(end);
+        let from = typed.from.or(to.map(|to| to.saturating_sub(Micros::from_duration(self.range))));
         let time = TimeRange { from, to };
-        if time.is_backwards() {
-            return Err(ReportError::Question(
-                "The range must begin before it ends, or before the sink does.",
-            ));
+        if let Some((from, to)) = from.zip(to).filter(|_| time.is_backwards()) {
+            let [from, to] = [from, to].map(|time| Value::Time(time).for_table());
+            let end = if typed.to.is_some() { "it ends" } else { "the sink's latest minute ends" };
+            return Err(format!("The range must begin before {end}, at {to}, but it begins at {from}."));
         }
         let (minutes, now) = (to.map(|_| time.minutes()), minute_of(current_time));
         let filling = now.saturating_sub(1)..now + SILENT_MINUTES;
         let is_live =
-            self.time.to.is_none() && latest.is_some_and(|instant| filling.contains(&minute_of(instant)));
+            typed.to.is_none() && latest.is_some_and(|instant| filling.contains(&minute_of(instant)));
         let finished = minutes.clone().map(|all| if is_live { all.start..filling.start } else { all });
         Ok(ShownMinutes { minutes, finished: finished.filter(|minutes| !minutes.is_empty()) })
     }
@@ -69,7 +81,7 @@ mod tests {
     use super::*;
 
     fn last_hour(latest: u64, now: u64) -> ShownMinutes {
-        let period = PageRange { time: TimeRange::default(), range: Duration::from_secs(3600) };
+        let period = PageRange { time: TypedRange::default(), range: Duration::from_secs(3600) };
         period.resolve(Some(minute_start(latest)), minute_start(now) + 20 * SECOND).unwrap()
     }
 

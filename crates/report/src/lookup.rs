@@ -3,12 +3,11 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use clap::ArgAction;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use crosstap_export::late_gaps::LateGaps;
 use crosstap_export::layout::{RECORDS, RecordPath, SUMMARIES, minutes_text};
-use crosstap_export::{
-    Candidate, CellTest, Condition, FormatError, Labels, NumberSet, Problem, RecordFile, parse_prefix,
-};
+use crosstap_export::{Candidate, CellTest, Condition, FormatError, Labels, NumberSet, Problem, RecordFile};
 use crosstap_record::{Direction, Handshake, Inferred, Leg, PartialScope, Path, Record, Taps};
 use crosstap_sink::{
     Expired, FileKind, RecordWalk, Sink, SinkError, WalkOrder, audit, off_thread, read_late_gaps,
@@ -18,7 +17,7 @@ use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{ReportError, TimeRange, query};
+use crate::{ReportError, TimeRange, query, typed};
 
 /// How many files are opened at once. Only their footers are held.
 const FILES_AT_ONCE: usize = 8;
@@ -29,14 +28,14 @@ const ROW_GROUPS_AT_ONCE: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct RecordFilter {
     /// An address or prefix that holds either endpoint; give two to find the connections between them
-    #[arg(long = "address", visible_aliases = ["prefix", "ip"], value_name = "PREFIX", value_parser = parse_prefix)]
+    #[arg(long = "address", visible_aliases = ["prefix", "ip"], value_name = "PREFIX", value_parser = typed::parse_address)]
     #[serde(with = "crate::prefix_list")]
     pub addresses: Vec<IpNet>,
     /// Either endpoint's address and port, such as 192.0.2.1:443 or [2001:db8::1]:443; may be given twice
-    #[arg(long = "endpoint", value_name = "ADDRESS:PORT")]
+    #[arg(long = "endpoint", value_name = "ADDRESS:PORT", value_parser = typed::parse_endpoint)]
     pub endpoints: Vec<SocketAddr>,
     /// Either endpoint's port
-    #[arg(long)]
+    #[arg(long, value_parser = typed::parse_port)]
     pub port: Option<u16>,
     /// A tap that saw either direction
     #[arg(long, value_name = "NAME")]
@@ -82,7 +81,8 @@ pub struct RecordFilter {
     #[arg(long, value_name = "SCOPE", value_parser = one_of(PartialScope::ALL, PartialScope::as_str))]
     pub partial_scope: Option<PartialScope>,
     /// Unless it is empty, the client's ISN is one of these, which are in ascending order.
-    #[arg(skip)]
+    #[arg(long = "isn", value_name = "NUMBER", action = ArgAction::Set)]
+    #[arg(help = "The client's initial sequence number, as the column client_isn has it")]
     pub client_isns: Vec<u32>,
     /// Only the pieces of connections that began before then.
     #[arg(skip)]

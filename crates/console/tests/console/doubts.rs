@@ -63,7 +63,7 @@ async fn a_filter_is_applied_and_kept_or_is_said_not_to_be() {
     let overview = render(&chromium, &server, "?tap=dc2-tap01&port=443").await;
     assert!(overview.contains("Not applied") && overview.contains(">port=443<"), "{overview}");
     assert!(overview.contains("only the row and column of dc2-tap01"), "{overview}");
-    assert_eq!(link_with(&overview, "view=connections"), "?view=connections&tap=dc2-tap01");
+    assert_eq!(link_with(&overview, "view=connections"), "?view=connections&tap=dc2-tap01&port=443");
     for (filter, cause) in [("retransmitted=false", "can only be on"), ("tap=typo", "no tap \"typo\"")] {
         let page = render(&chromium, &server, &format!("?view=connections&{filter}")).await;
         assert!(page.contains(cause) && !page.contains("checked"), "{page}");

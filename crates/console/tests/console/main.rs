@@ -1,6 +1,7 @@
 mod access;
 mod browser;
 mod doubts;
+mod forms;
 mod ladder;
 mod links;
 mod metrics;
