@@ -23,7 +23,7 @@ A model that wrote none of the code ran these after the last fix. Each ran once,
 | Nodes join and leave through faults, with shards so large that standbys copy them in advance | `standby`; small shards in `admin-faults` |
 | An admin command applies once, and a confirmed one stays | `admin-repeat`, `standby` |
 | [Takeovers](../docs/taps.md#restarting-with-no-gap) leave no gap, and revoked keys are refused | `seamless`, `stalled`, `rough`, `blackout` |
-| [Overload](../docs/operations.md#overload) pauses shards, which return. Packets that are not counted are spooled | `pause`, `overflow` |
+| [Overload](../docs/recovery.md#overload) pauses shards, which return. Packets that are not counted are spooled | `pause`, `overflow` |
 | [Shippers](../docs/shipping.md) deliver exactly once to ClickHouse, and at least once elsewhere | `targets`. Standard output in `flight`, `overflow` and the four runs of takeovers |
 | An older copy of the sink costs no record | `copy` |
 | One wrong clock does not move the cluster's time. A restarted file tap counts nothing twice | `clock-`, `files-killed` |

@@ -10,12 +10,12 @@ A model that wrote none of the code read the changes since de6b3e10, and then ch
 | [Takeovers](../docs/taps.md#restarting-with-no-gap) | No gap and no spool, and the old agent exits with 0, also while a node fails | `seamless`, `stalled`, `blackout` |
 | | If the successor fails, the old agent carries on. Time that neither delivers is a gap | `rough` |
 | | An upgrade leaves no gap. Batches that differ, or a successor on another host, make one | Not checked |
-| [Paused shards](../docs/operations.md#overload) | Lasting overload pauses shards, and the rest stay whole. All return by themselves | `pause`, `small` |
+| [Paused shards](../docs/recovery.md#overload) | Lasting overload pauses shards, and the rest stay whole. All return by themselves | `pause`, `small` |
 | | Their packets are refused and spooled, and connections that overlap a pause are partial | `pause` |
 | | Rates hold, reports give their share, and look-ups name the pause | `pause` |
 | | The rest become punctual while the overload lasts | Not checked: the links were widened 26 s after the pause |
 | | A fault pauses nothing. Full buffers give up the same shards at every tap | `overflow`, and the runs without overload |
-| [Certificates](../docs/certificates.md) | Rotation needs no restart and costs no packet. `revoke` refuses while an old key may be in use | `seamless`, `stalled` |
+| [Certificates](../docs/deployment.md#certificates) | Rotation needs no restart and costs no packet. `revoke` refuses while an old key may be in use | `seamless`, `stalled` |
 | | A revoked key is turned away, also after nodes come back on old or empty disks | The same, for the administrator's key on new links |
 | | Revocation ends open links. Expiry, and the console's key | Not checked |
 | [Retention](../docs/sink.md#retention) | Nothing goes before the longest period plus 62 minutes, or before shippers have it. Expiry is no error | `retention` |

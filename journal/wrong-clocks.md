@@ -24,7 +24,7 @@ Only the last was built. The others fail by argument.
 | **a vote among all hosts' clocks, with memory** | more code: nodes relay taps' clocks, and each process watches its own for steps |
 
 Processes on one host are one clock, or a node and a tap that share a wrong one would outvote a right host. A node that is out of reach keeps
-its vote. A tie goes to the earlier time, because that mistake can be undone. The [manual](../docs/operations.md#clocks) has the three cases that no vote can decide.
+its vote. A tie goes to the earlier time, because that mistake can be undone. The [manual](../docs/recovery.md#clocks) has the three cases that no vote can decide.
 
 ## What was wrong at first
 A lone node that restarted on a wrong clock had, for a moment, no other clock to relay. The tap on its host forgot the

@@ -173,7 +173,7 @@ class Lab:
             return subprocess.call([new, "check-upgrade", step, status, *notes], stdout=log, stderr=log) == 0
 
     def upgrade(self, new: Path, hold_s: float, down_s: float) -> None:
-        """Follows docs/deployment.md."""
+        """Follows docs/changing.md."""
         old_agents = list(self.agents.values())
         for tap in HOSTS:
             self.start_agent(new, tap, "--take-over")

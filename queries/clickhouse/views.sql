@@ -235,7 +235,7 @@ SELECT * EXCEPT (version_1, began, is_piece), 1::UInt64 AS pieces FROM version_2
 WHERE NOT is_piece AND resumed_from IS NULL
 UNION ALL SELECT * FROM joined_pieces;
 
--- A NAT's legs. Two that are one connection have the same `pair`. docs/nat.md has the rule.
+-- A NAT's legs. Two that are one connection have the same `pair`. docs/sink.md has the rule.
 CREATE OR REPLACE VIEW paired_legs AS
 WITH
     (one, two) -> one.1 != two.1 AND hasAny(one.2, two.2) AS are_facing,

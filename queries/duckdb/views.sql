@@ -234,7 +234,7 @@ CREATE OR REPLACE MACRO are_facing(one, other) AS one.is_inside != other.is_insi
 CREATE OR REPLACE MACRO may_precede(one, other) AS
     other.first_seen <= one.first_seen + INTERVAL 2 SECOND OR one.is_near_client AND one.may_have_retried;
 
--- A NAT's legs. Two that are one connection have the same `pair`. docs/nat.md has the rule.
+-- A NAT's legs. Two that are one connection have the same `pair`. docs/sink.md has the rule.
 -- It reads no union of records, since `connections` would then deadlock DuckDB 1.5.
 CREATE OR REPLACE VIEW paired_legs AS
 WITH pieces AS (
