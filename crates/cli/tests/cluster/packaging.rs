@@ -23,8 +23,8 @@ fn a_units_own_variables_outrank_the_shared_ones() {
 
 /// systemd looks at each of these paths before it runs the program, and a dead mount hangs or fails that.
 #[test]
-fn a_unit_may_write_to_the_sink_without_naming_its_mount() {
-    for unit in ["node@", "ship@"] {
+fn a_unit_may_write_to_the_sink_or_the_kept_packets_without_naming_their_mount() {
+    for unit in ["node@", "ship@", "tap@"] {
         let text = read(&format!("systemd/crosstap-{unit}.service")) + &read("systemd/hardening.conf");
         let paths = Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("ReadWritePaths=")));
         assert_eq!(paths, ["-/srv"]);
