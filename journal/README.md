@@ -192,6 +192,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Look-ups](look-ups.md) | Bloom filters, page indexes and a quick printer, each with its cost. |
 | [Retention](retention.md) | Age by counted minutes, and marks that tell expired from missing. |
 | [Shipping](shipping.md) | The cursor, exactly once in ClickHouse, Kafka's client, and pseudonyms. |
+| [Several ClickHouse servers](several-servers.md) | Each file goes to one server, which keeps its place for life. Why the list cannot grow. |
 | [IPFIX](ipfix.md) | A partial record says so in the one element that every collector keeps. Over TCP, the collector's close is the receipt. |
 
 ### Evidence in place of defaults

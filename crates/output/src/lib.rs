@@ -1,6 +1,6 @@
 //! Ships a sink's records to other systems, and searches those in ClickHouse.
 //!
-//! A [`Shipper`] follows the published files, so no target can hold up the cluster. It is the one delivery loop: it finds
+//! A shipper follows the published files, so no target can hold up the cluster. It is the one delivery loop: it finds
 //! files, cuts them into batches, repeats what fails and keeps the cursor. A target only packs and sends a batch.
 
 mod clickhouse;
@@ -14,11 +14,11 @@ mod shipper;
 mod target;
 mod unshipped;
 
-pub use self::clickhouse::{TableAddress, TableSearch};
+pub use self::clickhouse::{TableAddress, TableSearch, Tables};
 pub use destination::Destination;
 pub use pseudonyms::Pseudonyms;
 pub use selection::Selection;
-pub use shipper::{Cure, Displaced, Options, Share, Shipper, ShipperMetrics};
+pub use shipper::{Cure, Displaced, Options, Share, Team};
 
 /// Maps an IPv4 address into `::ffff:0:0/96`.
 fn as_ipv6(address: std::net::IpAddr) -> std::net::Ipv6Addr {

@@ -42,7 +42,9 @@ pub use affected::StillOpen;
 pub use community_id::community_id;
 pub use error::ReportError;
 pub use explain::Explanation;
-pub use joined::{JoinLimits, JoinedConnection, OpenPieces, Translation, Unpaired, find_connections};
+pub use joined::{
+    JoinLimits, JoinedConnection, OpenPieces, Translation, Unpaired, find_connections, relabel,
+};
 pub use load::{latest_minute, reached};
 pub use lookup::{FoundRecords, RecordFilter, find_records};
 pub use nats::undeclared_note;

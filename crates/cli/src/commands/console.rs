@@ -40,7 +40,7 @@ pub struct Args {
     user_header: Option<HeaderName>,
     // Finds an address among days of records. Off, since it needs a table that `ship` fills. Give it if searches of the
     // sink run out of time. See journal/shipping.md.
-    /// Search exported connections in this clickhouse://HOST/DATABASE/TABLE, and not in the sink
+    /// Search exported connections in this clickhouse://HOST[,...]/DATABASE/TABLE, and not in the sink
     #[arg(long, value_name = "TABLE")]
     search: Option<String>,
     // Shows a connection's verdict and ladder. Off, since users then get subscribers' headers. Give it if they may.

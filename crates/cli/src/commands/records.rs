@@ -7,7 +7,7 @@ use std::time::Duration;
 use crosstap_config::Config;
 use crosstap_connections::ShardFinder;
 use crosstap_export::{Labels, Problem};
-use crosstap_output::{TableAddress, TableSearch};
+use crosstap_output::{TableSearch, Tables};
 use crosstap_record::Record;
 use crosstap_report::{JoinLimits, RecordFilter, RecordStore, find_connections, find_records, pause_notes};
 use crosstap_sink::{Sink, WalkOrder};
@@ -23,7 +23,7 @@ const NO_PAUSES: &str = "A table does not show when shards were paused for overl
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The directory or s3://bucket/prefix that records were exported to, or the clickhouse://HOST/DATABASE/TABLE that
+    /// The directory or s3://bucket/prefix that records were exported to, or the clickhouse://HOST[,...]/DATABASE/TABLE that
     /// they were shipped to
     sink: String,
     #[command(flatten)]
@@ -61,7 +61,7 @@ enum Searched {
 // Records are decoded on other threads. More than one for the requests would mostly wake each other.
 #[tokio::main(worker_threads = 1)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let place = match args.pseudonyms.search(TableAddress::is_meant_by(&args.sink).then_some(&args.sink))? {
+    let place = match args.pseudonyms.search(Tables::is_meant_by(&args.sink).then_some(&args.sink))? {
         Some(search) => Searched::Table(Box::new(search)),
         None => Searched::Sink(Sink::open_for_reading(&args.sink).await?),
     };

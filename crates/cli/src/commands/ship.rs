@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use crosstap_export::layout::{NODES, RECORDS, SUMMARIES};
-use crosstap_output::{Cure, Destination, Options, Selection, Share, Shipper};
+use crosstap_output::{Cure, Destination, Options, Selection, Share, Team};
 use crosstap_report::RecordFilter;
 use crosstap_sink::{Sink, off_thread};
 use crosstap_timing::CaptureTime;
@@ -29,8 +29,8 @@ pub struct Args {
     /// The directory or s3://bucket/prefix that records are exported to. The shipper keeps its cursor there
     sink: String,
     // This is text, since clap would repeat a value that it refuses, with any password in it.
-    /// clickhouse[s]://[USER@]HOST[:PORT][/DATABASE[/TABLE]], kafka[s]://HOST[:PORT][,...]/TOPIC, ipfix[+tcp]://HOST[:PORT], or - for
-    /// JSON lines. Passwords come from CLICKHOUSE_PASSWORD and KAFKA_SASL_PASSWORD
+    /// clickhouse[s]://[USER@]HOST[:PORT][,...][/DATABASE[/TABLE]], kafka[s]://HOST[:PORT][,...]/TOPIC, ipfix[+tcp]://HOST[:PORT], or - for
+    /// JSON lines. Several ClickHouse servers each get a part of the records. Passwords come from CLICKHOUSE_PASSWORD and KAFKA_SASL_PASSWORD
     #[arg(long, value_name = "TARGET")]
     to: String,
     // For scripts, and for a sink that `analyze` wrote. Off, since a cluster keeps writing. See journal/shipping.md.
@@ -73,7 +73,7 @@ pub struct Args {
     rate: Option<NonZero<u32>>,
     #[command(flatten)]
     pseudonyms: PseudonymArgs,
-    /// How many files to deliver at once
+    /// How many files to deliver at once, to each ClickHouse server
     #[arg(long, value_name = "N", default_value = "4")]
     workers: NonZero<u8>,
     // Lets monitoring see a shipper that is stuck. Off, since the port answers anyone who can reach it. Give it in
@@ -128,7 +128,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn ship(args: Args) -> anyhow::Result<()> {
-    let destination: Destination = args.to.parse().context("--to")?;
+    let destinations = Destination::all_in(&args.to).context("--to")?;
+    let destination = &destinations[0];
     let keep = args.keep.map(|keep| Duration::from_secs(keep.as_secs()));
     let acceptance = args.accept_missing.map(|end| Cure::Accept(end.unwrap_or(CaptureTime::MAX)));
     let cure = acceptance.or(args.refill.then_some(Cure::Refill));
@@ -155,8 +156,7 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         filter.check_names(&sink).await?;
     }
     let options = Options {
-        name: args.name.unwrap_or_else(|| destination.shipper_name()),
-        target_name: destination.shipper_name(),
+        name: args.name,
         // The other shares may not run, and a refill is done only once the table has every file.
         share: if args.refill { Share::ALL } else { args.share },
         from: args.from,
@@ -167,23 +167,23 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         keep,
         cure,
     };
-    let shipper = Shipper::new(sink, options)?;
+    let team = Team::new(&sink, destinations, &options)?;
     if let Some(address) = args.metrics {
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
         tracing::info!("metrics are at http://{}/metrics", listener.local_addr()?);
-        tokio::spawn(shipper.metrics().serve(listener));
+        tokio::spawn(team.metrics.clone().serve(listener));
     }
     let signal = crate::process::stop_signal()?;
     let stopping = async {
         signal.await;
-        shipper.stop();
+        team.stop();
         tracing::info!("stopping once the files under way are delivered");
         tokio::time::sleep(STOP_TIME).await;
         tracing::warn!("stopping with files under way. The next run delivers them");
     };
     tokio::select! {
-        outcome = shipper.run(&destination) => outcome,
+        outcome = team.run() => outcome,
         () = stopping => if follows { Ok(()) } else { Err(anyhow!("it was stopped")) },
     }
 }

@@ -4,6 +4,7 @@ use clickhouse::Client;
 use clickhouse::error::Error;
 
 use super::TableAddress;
+use super::place::SPREAD;
 use super::schema::{ADDRESSES, BLOCKS, TOKEN_WINDOW};
 use super::ttl::TtlRules;
 
@@ -29,13 +30,15 @@ pub struct Definition {
     pub columns: Vec<String>,
     /// What its column [`ADDRESSES`] says.
     pub addresses: Option<String>,
+    /// What its column [`SPREAD`] says.
+    pub place: Option<String>,
     pub ttl: TtlRules,
     /// Whether it would take the same insert twice.
     pub forgets_tokens: bool,
 }
 
 impl Definition {
-    /// `None` if there is no such table.
+    /// `None` if there is no such table. It fails if the table has another place among its servers than its address says.
     pub async fn read(client: &Client, table: &TableAddress) -> Result<Option<Definition>, Error> {
         let about_table = |sql| client.query(sql).bind(&table.database).bind(&table.name);
         let found = about_table(
@@ -47,12 +50,18 @@ impl Definition {
         let columns = about_table(
             "SELECT name, default_expression FROM system.columns WHERE database = ? AND table = ?",
         );
-        Ok(Some(Definition::new(&engine, &creation, columns.fetch_all().await?)))
+        let found = Definition::new(&engine, &creation, columns.fetch_all().await?);
+        found.check_place(table).map(|()| Some(found))
     }
 
     /// Each column comes with its default.
     fn new(engine: &str, creation: &str, columns: Vec<(String, String)>) -> Definition {
-        let addresses = columns.iter().find(|(name, _)| name == ADDRESSES);
+        let constant = |wanted| {
+            columns
+                .iter()
+                .find(|(name, _)| name == wanted)
+                .map(|(_, text)| text.trim_matches('\'').to_owned())
+        };
         let is_plain = engine.starts_with("MergeTree");
         let setting = if is_plain { Engine::Plain } else { Engine::Replicated }.token_window();
         let window = engine.split_once(&format!(" {setting} = "));
@@ -60,7 +69,8 @@ impl Definition {
             engine_name: engine.chars().take_while(char::is_ascii_alphanumeric).collect(),
             has_blocks_projection: creation.contains(&format!("PROJECTION {BLOCKS} ")),
             forgets_tokens: window.map_or(is_plain, |(_, size)| size.starts_with('0')),
-            addresses: addresses.map(|(_, word)| word.trim_matches('\'').to_owned()),
+            addresses: constant(ADDRESSES),
+            place: constant(SPREAD),
             columns: columns.into_iter().map(|(name, _)| name).collect(),
             ttl: TtlRules::parse(engine),
         }
@@ -91,6 +101,26 @@ impl Definition {
              which may be replicated",
             self.engine_name
         )))
+    }
+
+    fn check_place(&self, table: &TableAddress) -> Result<(), Error> {
+        const FIXED: &str =
+            "A table's servers are fixed. To change their number, ship to a new database or table";
+        let named = table.place;
+        let problem = match (&self.place, named.column()) {
+            (None, None) => return Ok(()),
+            (Some(held), _) if *held == named.to_string() => return Ok(()),
+            (Some(held), _) => format!(
+                "it has only the records of server {held}, and is named as server {named}. Name all its servers, with commas \
+                 between them, each once and in the order of the first run. {FIXED}"
+            ),
+            (None, Some(column)) => format!(
+                "it was made for all records, and is named as server {named}. {FIXED}. If you made it for this and it is \
+                 empty, run: ALTER TABLE {} ADD COLUMN {column}",
+                table.in_sql()
+            ),
+        };
+        Err(Error::SchemaMismatch(problem))
     }
 
     /// Fails if the table says that it holds other addresses than these.

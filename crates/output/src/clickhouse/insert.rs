@@ -17,7 +17,7 @@ use siphasher::sip::SipHasher;
 
 use super::block::{BlockPacker, NativeBlock};
 use super::definition::{Definition, Engine};
-use super::prepare::{Prepared, own_definition, prepare};
+use super::prepare::{CURE, Prepared, own_definition, prepare};
 use super::presence::{self, BlockState, Comparison, Tallies, times_of};
 use super::progress::{self, BlockList, ServerTime, Statement};
 use super::replicas::{LATEST_PARTS, Server};
@@ -28,6 +28,8 @@ use crate::lock;
 use crate::target::{DeliveryFailure, Needs, Target};
 
 const REQUEST_TIME: Duration = Duration::from_secs(120);
+/// The servers of a spread wait so long at their start for one that is silent.
+const ROLL_CALL_TIME: Duration = Duration::from_secs(10);
 /// A server that dies between noting a token and storing its block drops every later insert with that token, and
 /// reports success. So a block has a series of tokens, which all shippers try in the same order. Rows that are deleted
 /// leave their token spent too, so each refill adds one.
@@ -88,7 +90,8 @@ impl Inserter {
     pub fn id(&self) -> String {
         let name = format!("{}.{}", self.table.database, self.table.name);
         format!(
-            "{TABLE_ID_PREFIX}{name:.200}@{}",
+            "{TABLE_ID_PREFIX}{name:.200}{}@{}",
+            self.table.place.suffix(),
             if self.engine == Engine::Shared { "" } else { &self.server.0 }
         )
     }
@@ -330,11 +333,49 @@ impl Target for Inserter {
     }
 }
 
+/// Creates the tables that a spread's servers lack, once all have answered and none objects. So a wrong list changes nothing.
+/// If none that answers lacks its table, it waits for no other.
+pub async fn prepare_servers(tables: &[&TableAddress], needs: &Needs) -> Result<(), DeliveryFailure> {
+    let has_table = async |table: &&TableAddress| {
+        let client = table.client().map_err(DeliveryFailure::Lasting)?;
+        let look = async {
+            let found = Definition::read(&Profile::read(&client).await?.for_shipping(&client), table).await?;
+            found.iter().try_for_each(|found| found.check_addresses(&needs.addresses, CURE))?;
+            Ok(found.is_some())
+        };
+        ask_within(ROLL_CALL_TIME, table, look).await
+    };
+    let (mut lacking, mut silent) = (Vec::new(), Vec::new());
+    for (table, answer) in tables.iter().zip(futures::future::join_all(tables.iter().map(has_table)).await) {
+        match answer {
+            Ok(has_table) => lacking.extend((!has_table).then_some(table)),
+            Err(failure @ DeliveryFailure::Passing(_)) => silent.push(failure),
+            Err(refusal) => return Err(refusal),
+        }
+    }
+    if !silent.is_empty() && (!lacking.is_empty() || silent.len() == tables.len()) {
+        return Err(silent.swap_remove(0));
+    }
+    // In turn, so that a server with two names in the list gets the first of its places.
+    for table in lacking {
+        Inserter::connect(table, needs).await?;
+    }
+    Ok(())
+}
+
 async fn ask<T>(
     table: &TableAddress,
     request: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, DeliveryFailure> {
-    let answer = tokio::time::timeout(REQUEST_TIME, request).await.unwrap_or(Err(Error::TimedOut));
+    ask_within(REQUEST_TIME, table, request).await
+}
+
+async fn ask_within<T>(
+    limit: Duration,
+    table: &TableAddress,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Result<T, DeliveryFailure> {
+    let answer = tokio::time::timeout(limit, request).await.unwrap_or(Err(Error::TimedOut));
     answer.map_err(|error| {
         let kind = match &error {
             Error::BadResponse(text) if REFUSALS.iter().any(|name| text.contains(name)) => {

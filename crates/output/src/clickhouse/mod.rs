@@ -4,6 +4,7 @@ mod block;
 mod definition;
 mod insert;
 mod late_gaps;
+mod place;
 mod prepare;
 mod presence;
 mod progress;
@@ -13,6 +14,7 @@ mod rows;
 mod schema;
 mod search;
 mod settings;
+mod spread_search;
 mod tls;
 mod ttl;
 mod verdict;
@@ -24,16 +26,20 @@ pub use block::BlockNamer;
 use clickhouse::error::Error;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-pub use insert::Inserter;
+pub use insert::{Inserter, prepare_servers};
+pub use place::Place;
 pub use presence::times_of;
 pub use progress::{BlockList, ServerTime, Statement};
-pub use search::TableSearch;
+pub use spread_search::TableSearch;
 pub use verdict::{doubling, gone_note};
 
 /// Less than the time for which a server keeps an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(2);
 /// A search has no time limit, so this is what notices that its server has vanished.
 const TCP_KEEPALIVE: Duration = Duration::from_secs(30);
+
+/// A table on each of its servers, in the order of their places. There is at least one.
+pub struct Tables(pub(crate) Vec<TableAddress>);
 
 /// Where a table is. Its names hold nothing that could end a quotation.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +50,7 @@ pub struct TableAddress {
     pub(crate) server: String,
     pub(crate) database: String,
     pub(crate) name: String,
+    pub(crate) place: Place,
 }
 
 impl TableAddress {
@@ -78,6 +85,13 @@ impl fmt::Display for TableAddress {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let TableAddress { server, database, name, .. } = self;
         write!(out, "clickhouse{}://{server}/{database}/{name}", if self.has_tls { "s" } else { "" })
+    }
+}
+
+impl fmt::Display for Tables {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let server = Vec::from_iter(self.0.iter().map(|table| &table.server[..])).join(",");
+        TableAddress { server, ..self.0[0].clone() }.fmt(out)
     }
 }
 

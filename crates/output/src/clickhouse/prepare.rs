@@ -9,7 +9,7 @@ use super::ttl::TtlRules;
 use super::{TableAddress, is_denied, progress, schema};
 use crate::target::Needs;
 
-const CURE: &str = "Give the same as then, or ship to a new table";
+pub const CURE: &str = "Give the same as then, or ship to a new table";
 
 pub struct Prepared {
     pub engine: Engine,
@@ -32,7 +32,7 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
             if database.fetch_one::<u64>().await? == 0 {
                 run(&format!("CREATE DATABASE IF NOT EXISTS `{}`", table.database)).await?;
             }
-            run(&schema::create_table(&name, &needs.addresses)).await?;
+            run(&schema::create_table(&name, &needs.addresses, table.place)).await?;
         }
     }
     // Another shipper may have been first to create or update it.

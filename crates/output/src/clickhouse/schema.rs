@@ -2,6 +2,8 @@
 
 use crosstap_export::columns::{COLUMNS, ColumnKind, RecordColumn};
 
+use super::Place;
+
 /// 4 or 6. Addresses are stored as IPv6, so only this tells IPv4 from a mapped address in an IPv6 packet.
 pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
 /// Identifies the insert that brought the row.
@@ -54,9 +56,9 @@ fn definitions(addresses: &str) -> impl Iterator<Item = (&'static str, String)> 
 /// compact, in one file, until merges have made them few. Wide ones are smaller, and faster to scan.
 ///
 /// The server syncs an insert before it answers, because the cursor then moves on for good.
-pub fn create_table(table: &str, addresses: &str) -> String {
-    let columns: String =
-        definitions(addresses).map(|(_, definition)| format!("    {definition},\n")).collect();
+pub fn create_table(table: &str, addresses: &str, place: Place) -> String {
+    let columns = definitions(addresses).map(|(_, definition)| definition).chain(place.column());
+    let columns = String::from_iter(columns.map(|definition| format!("    {definition},\n")));
     let ((window, tokens), blocks) = (TOKEN_WINDOW, blocks_projection());
     format!(
         "CREATE TABLE IF NOT EXISTS {table} (

@@ -1,21 +1,22 @@
-//! Looks up the records that were shipped to a table.
+//! Looks up the records that were shipped to a table on one server.
 
 use std::io;
+use std::sync::Arc;
 
 use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
 use crosstap_export::late_gaps::LateGaps;
-use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange, Verdict};
+use crosstap_report::{FoundRecords, RecordFilter, TimeRange};
 use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, DAY, Micros};
-use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt};
 
 use super::definition::Definition;
 use super::rows::RowReader;
 use super::settings::Profile;
+use super::verdict::ServerVerdict;
 use super::{TableAddress, explain, late_gaps, query, verdict};
 use crate::{Destination, Pseudonyms, pseudonyms};
 
@@ -26,30 +27,15 @@ const MOST_ISNS: usize = 8000;
 const WITHOUT_KEY: &str = "The table holds pseudonyms, and the address was taken for one. To find a subscriber by its \
     real address, give the shipper's --pseudonym-key and --subscribers.";
 
-pub struct TableSearch {
+pub struct ServerSearch {
     client: Client,
     table: TableAddress,
-    address: String,
-    pseudonyms: Option<Pseudonyms>,
+    pseudonyms: Option<Arc<Pseudonyms>>,
 }
 
-impl TableSearch {
-    /// Given the `pseudonyms` that the table was shipped with, the search takes real addresses in its filters. Rows
-    /// keep their pseudonyms.
-    pub fn new(table: TableAddress, pseudonyms: Option<Pseudonyms>) -> anyhow::Result<TableSearch> {
-        Ok(TableSearch { client: table.client()?, address: table.to_string(), table, pseudonyms })
-    }
-
-    /// The first records in `order` that pass the filter. With neither an address nor a limit they come in no order,
-    /// since the server would have to sort the whole table before its first row.
-    pub fn find(
-        &self,
-        filter: RecordFilter,
-        order: WalkOrder,
-        limit: Option<usize>,
-    ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
-        let is_few = limit.is_some() || query::names_an_address(&filter);
-        self.select(filter, is_few.then_some(order), limit)
+impl ServerSearch {
+    pub fn new(table: TableAddress, pseudonyms: Option<Arc<Pseudonyms>>) -> anyhow::Result<ServerSearch> {
+        Ok(ServerSearch { client: table.client()?, table, pseudonyms })
     }
 
     /// The newest file of the `sink` with records of `time` that has not been shipped to the table.
@@ -59,7 +45,7 @@ impl TableSearch {
             .await
     }
 
-    fn select(
+    pub fn select(
         &self,
         filter: RecordFilter,
         order: Option<WalkOrder>,
@@ -90,7 +76,7 @@ impl TableSearch {
     fn failure(&self, problem: String) -> SinkError {
         SinkError::Request {
             action: "search",
-            location: self.address.clone(),
+            location: self.table.to_string(),
             cause: io::Error::other(problem),
         }
     }
@@ -99,8 +85,6 @@ impl TableSearch {
         Ok(Profile::read(&self.client).await?.for_searching(&self.client))
     }
 
-    /// What to tell a user who seeks an address among pseudonyms without their key. That may be meant, so it is a
-    /// problem only if nothing is found.
     pub async fn keyless_doubt(&self, filter: &RecordFilter) -> Result<Option<Problem>, SinkError> {
         if self.pseudonyms.is_some() || filter.addresses.len() + filter.endpoints.len() == 0 {
             return Ok(None);
@@ -108,11 +92,10 @@ impl TableSearch {
         let definition = async { Definition::read(&self.exact_client().await?, &self.table).await };
         let held =
             definition.await.map_err(|error| self.failure(explain(error)))?.and_then(|own| own.addresses);
-        let doubt = || Problem { location: self.address.clone(), text: WITHOUT_KEY.into() };
+        let doubt = || Problem { location: self.table.to_string(), text: WITHOUT_KEY.into() };
         Ok(held.filter(|held| *held != pseudonyms::word_for(None)).map(|_| doubt()))
     }
 
-    /// What to tell a user whose range reaches back to where the table's TTL deletes rows.
     pub async fn expiry_note(&self, time: TimeRange) -> Result<Option<String>, SinkError> {
         // To a rule, a time of zero means never.
         let from = time.from.unwrap_or_default().max(CaptureTime::ZERO + DAY);
@@ -139,12 +122,12 @@ impl TableSearch {
         let client = profile.for_searching(&self.client);
         let definition = Definition::read(&client, &self.table).await?;
         if let Some(definition) = definition.as_ref().filter(|_| self.pseudonyms.is_some()) {
-            let addresses = pseudonyms::word_for(self.pseudonyms.as_ref());
+            let addresses = pseudonyms::word_for(self.pseudonyms.as_deref());
             definition.check_addresses(&addresses, "Give the same as its shipper")?;
         }
         let table = self.table.in_sql();
         let columns = definition.as_ref().map(|definition| &definition.columns[..]);
-        let searched = query::Searched { table: &table, columns, pseudonyms: self.pseudonyms.as_ref() };
+        let searched = query::Searched { table: &table, columns, pseudonyms: self.pseudonyms.as_deref() };
         // A merge gives rows other numbers, so all of a query that lists them must see the same parts.
         let mut server_rows = query::server_rows(searched, filter).filter(|_| profile.has_one_snapshot());
         if let Some(rows) = &server_rows {
@@ -160,17 +143,18 @@ impl TableSearch {
         let sql = query::select(searched, (filter, &late), server_rows.as_deref(), order, limit);
         Ok((client.query_raw(&sql).fetch_bytes("RowBinary")?, late))
     }
-}
 
-impl RecordStore for TableSearch {
-    fn verdict(&self, filter: RecordFilter, is_joined: bool) -> BoxFuture<'_, Result<Verdict, SinkError>> {
-        let verdict = async move {
-            verdict::of_search(&self.exact_client().await?, &self.table, &filter, is_joined).await
+    pub async fn verdict(&self, filter: &RecordFilter, is_joined: bool) -> Result<ServerVerdict, SinkError> {
+        let verdict = async {
+            let client = self.exact_client().await?;
+            // So a wrong list of servers is refused before any has given a row.
+            Definition::read(&client, &self.table).await?;
+            verdict::of_search(&client, &self.table, filter, is_joined).await
         };
-        verdict.map_err(|error| self.failure(explain(error))).boxed()
+        verdict.await.map_err(|error| self.failure(explain(error)))
     }
 
-    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
+    pub fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         if filter.client_isns.len() <= MOST_ISNS {
             return self.select(filter, None, None);
         }
@@ -178,19 +162,5 @@ impl RecordStore for TableSearch {
         let parts =
             all.chunks(MOST_ISNS).map(|isns| RecordFilter { client_isns: isns.into(), ..others.clone() });
         stream::iter(Vec::from_iter(parts)).flat_map(|part| self.select(part, None, None)).boxed()
-    }
-
-    /// Only its verdict shows that.
-    fn missing(&self, _: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {
-        future::ok(Vec::new()).boxed()
-    }
-
-    /// A table does not say which records came from files of version 1, so their pieces are not joined.
-    fn version_1_reach(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
-        future::ok(CaptureTime::ZERO).boxed()
-    }
-
-    fn address(&self) -> &str {
-        &self.address
     }
 }

@@ -1,5 +1,7 @@
 //! Decides whether a table has all that a search covers, from what each of its sinks' shippers has stated.
 
+use std::collections::BTreeSet;
+
 use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_export::Problem;
@@ -17,14 +19,42 @@ use super::progress::{self, FoundStatement, Statement};
 const NO_STATEMENT: &str = "It is not known whether all files have been shipped. No shipper has said so in the table \
     crosstap_progress, or this user may not read that. So gaps that were found late may be unmarked too.";
 
+/// What one server's statements say of a search.
+pub struct ServerVerdict {
+    location: String,
+    /// The ids of the sinks that have a statement there.
+    sinks: BTreeSet<String>,
+    verdict: Verdict,
+}
+
+/// Each server can spoil the answer. So can one that has not heard of a sink which another has.
+pub fn of_all(servers: Vec<ServerVerdict>) -> Verdict {
+    let sinks = BTreeSet::from_iter(servers.iter().flat_map(|server| server.sinks.clone()));
+    let is_one_note = servers.iter().all(|server| server.verdict.note == servers[0].verdict.note);
+    let (mut problem, mut notes) = (None, Vec::new());
+    for ServerVerdict { location, sinks: stated, verdict } in servers {
+        notes.extend(verdict.note.map(|note| if is_one_note { note } else { format!("{location}: {note}") }));
+        let unstated = sinks.difference(&stated).next().map(|id| {
+            format!(
+                "it may lack its part of the sink with the id {id}, which another server has. No shipper of that sink has \
+                 written to its crosstap_progress, or this user may not read that"
+            )
+        });
+        problem = problem.or(verdict.problem).or(unstated.map(|text| Problem { location, text }));
+    }
+    notes.dedup();
+    Verdict { problem, note: (!notes.is_empty()).then(|| notes.join(" ")) }
+}
+
 /// Each sink can spoil the answer.
 pub async fn of_search(
     client: &Client,
     table: &TableAddress,
     filter: &RecordFilter,
     is_joined: bool,
-) -> Result<Verdict, Error> {
+) -> Result<ServerVerdict, Error> {
     let statements = progress::statements(client, table).await?;
+    let sinks = statements.iter().map(|found| found.sink_id.clone()).collect();
     let (has_several, mut problem) = (statements.len() > 1, None);
     let mut notes = Vec::from_iter(statements.is_empty().then(|| NO_STATEMENT.to_owned()));
     for FoundStatement { sink_id, age, statement } in statements {
@@ -50,7 +80,8 @@ pub async fn of_search(
         problem = problem.or(verdict.problem);
         notes.extend(verdict.note.map(|note| lead + &note));
     }
-    Ok(Verdict { problem, note: (!notes.is_empty()).then(|| notes.join(" ")) })
+    let verdict = Verdict { problem, note: (!notes.is_empty()).then(|| notes.join(" ")) };
+    Ok(ServerVerdict { location: table.to_string(), sinks, verdict })
 }
 
 pub fn gone_note(minute: u64) -> String {

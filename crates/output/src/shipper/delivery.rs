@@ -154,6 +154,10 @@ impl<'a, T: Target> Delivery<'a, T> {
                     Err(error) => self.put_off(Item::File(path), &error, now),
                 }
             }
+            Outcome::Passed(receipt) => {
+                self.agenda.handle_read(&receipt.file);
+                self.sent.entry(folder_of(&receipt.file).into()).or_default().push(receipt);
+            }
             Outcome::Sent(path, decoded) => {
                 self.sending -= 1;
                 match decoded {
@@ -163,7 +167,8 @@ impl<'a, T: Target> Delivery<'a, T> {
             }
             Outcome::Noted(paths) => {
                 self.noting.remove(folder_of(&paths[0]));
-                self.steps.shipper.metrics.files.inc_by(paths.len() as u64);
+                let (shipper, place) = (self.steps.shipper, self.steps.shipper.destination.place());
+                shipper.metrics.files.inc_by(paths.iter().filter(|path| place.holds(path)).count() as u64);
                 paths.iter().for_each(|path| self.agenda.handle_finished(path));
             }
             Outcome::Tidied => {}

@@ -20,6 +20,7 @@ mod stating;
 mod steps;
 mod stock;
 mod sweep;
+mod team;
 #[cfg(test)]
 mod tests;
 
@@ -36,13 +37,14 @@ use crosstap_export::layout::is_name;
 use crosstap_sink::{Registration, ShipperCursor, Sink, Standing, unfinished_analysis};
 use crosstap_timing::CaptureTime;
 use delivery::Delivery;
-pub use metrics::ShipperMetrics;
+use metrics::ShipperMetrics;
 use requests::Replaced;
 pub use share::Share;
 use stating::Stater;
 use steps::Steps;
 pub use stock::Cure;
 use stock::Stock;
+pub use team::Team;
 
 use crate::clickhouse::Inserter;
 use crate::ipfix::Ipfix;
@@ -54,11 +56,10 @@ use crate::{Destination, Selection};
 /// A shipper that stops or fails has so long to compare its last blocks.
 const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
 
+#[derive(Clone)]
 pub struct Options {
-    /// Names the cursor.
-    pub name: String,
-    /// Its destination's [`Destination::shipper_name`], by which searches find the cursor.
-    pub target_name: String,
+    /// Names the cursor, in place of [`Destination::shipper_name`].
+    pub name: Option<String>,
     pub share: Share,
     /// Files that end before this time are left out. It can only move a registered shipper's start back.
     pub from: Option<CaptureTime>,
@@ -74,7 +75,10 @@ pub struct Options {
     pub cure: Option<Cure>,
 }
 
-pub struct Shipper {
+struct Shipper {
+    destination: Destination,
+    /// The cursor's.
+    name: String,
     /// In the sink as it was at the start.
     cursor: ShipperCursor,
     options: Options,
@@ -85,37 +89,40 @@ pub struct Shipper {
 }
 
 impl Shipper {
-    pub fn new(sink: Sink, options: Options) -> anyhow::Result<Shipper> {
+    fn new(
+        sink: &Sink,
+        destination: Destination,
+        options: Options,
+        metrics: ShipperMetrics,
+    ) -> anyhow::Result<Shipper> {
+        let name = options.name.clone().map(|name| name + &destination.place().suffix());
+        let name = name.unwrap_or_else(|| destination.shipper_name());
         ensure!(
-            is_name(&options.name) && options.name.starts_with(|first: char| first.is_ascii_alphanumeric()),
+            is_name(&name) && name.starts_with(|first: char| first.is_ascii_alphanumeric()),
             "a shipper's name begins with a letter or digit, and may also have -, _ and ."
         );
         options.selection.pseudonyms.iter().try_for_each(|pseudonyms| pseudonyms.check_hiding())?;
-        let cursor = ShipperCursor::new(&sink, &options.name);
         Ok(Shipper {
-            cursor,
+            cursor: ShipperCursor::new(sink, &name),
+            destination,
+            name,
             options,
-            metrics: ShipperMetrics::default(),
+            metrics,
             is_stopping: AtomicBool::new(false),
             claimed: Mutex::default(),
         })
     }
 
-    pub fn metrics(&self) -> ShipperMetrics {
-        self.metrics.clone()
-    }
-
-    /// Lets [`Shipper::run`] return once the files that it has begun are delivered.
-    pub fn stop(&self) {
+    fn stop(&self) {
         self.is_stopping.store(true, Ordering::Relaxed);
     }
 
-    /// Delivers the sink's files to `destination`. The shipper registers only once the target has answered, so that a
+    /// Delivers the sink's files. The shipper registers only once the target has answered, so that a
     /// mistyped address holds up no retention.
-    pub async fn run(&self, destination: &Destination) -> anyhow::Result<()> {
+    async fn run(&self) -> anyhow::Result<()> {
         let (cursor, sink) = (&self.cursor, self.cursor.sink());
         let standing = self.insist_on(sink, async || cursor.standing().await).await?;
-        let registration = self.registration(&standing, destination)?;
+        let registration = self.registration(&standing)?;
         let needs = Needs {
             addresses: registration.addresses.clone(),
             is_registered: matches!(standing, Standing::Registered(_)),
@@ -133,7 +140,7 @@ impl Shipper {
             }
             self.claim(cursor, id, is_empty).await
         };
-        match destination {
+        match &self.destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
                 if standing != Standing::New {
@@ -205,7 +212,7 @@ impl Shipper {
         table: Option<&Inserter>,
         wanted: &Registration,
     ) -> anyhow::Result<()> {
-        let cursor = &ShipperCursor::new(sink, &self.options.name);
+        let cursor = &ShipperCursor::new(sink, &self.name);
         let registration = self.register(cursor, wanted).await?;
         tracing::info!(
             "shipping. Retention spares what is not yet delivered, until you delete {}",
@@ -246,7 +253,7 @@ impl Shipper {
         let stater = Stater {
             table,
             cursor,
-            name: &self.options.name,
+            name: &self.name,
             stock,
             gone_before,
             backlog: Backlog::new(cursor, &steps.registration, &steps.sightings),

@@ -18,15 +18,11 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl Shipper {
     /// Refuses to go on with other pseudonyms, or none: a forgotten option would give away addresses.
-    pub(super) fn registration(
-        &self,
-        standing: &Standing,
-        destination: &Destination,
-    ) -> anyhow::Result<Registration> {
+    pub(super) fn registration(&self, standing: &Standing) -> anyhow::Result<Registration> {
         let addresses = pseudonyms::word_for(self.options.selection.pseudonyms.as_ref());
         let from = self.options.from.map(minute_of);
         let everything = Registration { from_minute: 0, addresses };
-        let from_minute = match (standing, destination) {
+        let from_minute = match (standing, &self.destination) {
             (Standing::New, _) => from.unwrap_or(0),
             (Standing::Registered(earlier), _) => {
                 ensure!(
@@ -56,7 +52,7 @@ impl Shipper {
         wanted: &Registration,
     ) -> anyhow::Result<Registration> {
         let agreed = self.insist_on(cursor.sink(), async || match cursor.register(wanted).await? {
-            Some(agreed) => cursor.note_target(&self.options.target_name).await.map(|()| Some(agreed)),
+            Some(agreed) => cursor.note_target(&self.destination.shipper_name()).await.map(|()| Some(agreed)),
             None => Ok(None),
         });
         agreed.await?.with_context(|| {

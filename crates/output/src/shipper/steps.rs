@@ -25,6 +25,8 @@ pub enum Outcome {
     Swept(Sweep, Vec<String>),
     Listed(String, Result<Vec<String>, SinkError>),
     Read(String, Result<Box<RecordFile>, SinkError>),
+    /// The file is another server's, so its receipt names no block.
+    Passed(Receipt),
     Sent(String, Result<Receipt, SinkError>),
     Noted(Vec<String>),
     Tidied,
@@ -75,6 +77,9 @@ impl<T: Target> Steps<'_, T> {
     }
 
     pub async fn read(&self, path: String, more_time: Duration) -> anyhow::Result<Outcome> {
+        if !self.shipper.destination.place().holds(&path) {
+            return Ok(Outcome::Passed(Receipt { blocks: Some(Vec::new()), ..Receipt::plain(&path) }));
+        }
         let file = self.try_once(&path, READ_TIME + more_time, self.sink.record_file(&path)).await?;
         Ok(Outcome::Read(path, file.map(Box::new)))
     }

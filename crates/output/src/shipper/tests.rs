@@ -77,8 +77,7 @@ impl Rig {
 
     async fn shipper(&self, share: &str, follows: bool) -> anyhow::Result<(Shipper, Registration)> {
         let options = Options {
-            name: "one".into(),
-            target_name: "kept".into(),
+            name: Some("one".into()),
             share: share.parse().unwrap(),
             from: Some(minute_start(START)),
             follows,
@@ -88,9 +87,9 @@ impl Rig {
             keep: None,
             cure: None,
         };
-        let shipper = Shipper::new(self.sink.pinned().await?, options)?;
-        let registration =
-            shipper.registration(&shipper.cursor.standing().await?, &"clickhouse://unused".parse()?)?;
+        let destination = Destination::all_in("clickhouse://unused")?.remove(0);
+        let shipper = Shipper::new(&self.sink.pinned().await?, destination, options, Default::default())?;
+        let registration = shipper.registration(&shipper.cursor.standing().await?)?;
         Ok((shipper, registration))
     }
 

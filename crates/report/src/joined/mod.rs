@@ -15,6 +15,7 @@ use std::ops::ControlFlow;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_sink::SinkError;
+pub use held::relabel;
 pub(crate) use nat::{Kin, LegQueue, NatLink, Pairing};
 pub use nat::{Translation, Unpaired};
 pub use open::OpenPieces;

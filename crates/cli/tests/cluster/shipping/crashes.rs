@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::servers::{ClickHouse, Kafka};
 use super::source::{START, Source, look_up};
-use super::{KEY, assert_same_lines, json_lines, wait_for};
+use super::{KEY, assert_same_lines, json_lines, spread, wait_for};
 use crate::harness::{Job, succeed};
 
 /// Each round publishes files, waits until some but not all are delivered, and kills a share. Every third kills the target first.
@@ -57,6 +57,17 @@ fn clickhouse_ends_with_exactly_the_sinks_records() {
     let expected = source.lines();
     assert_same_lines(&look_up(&table, ""), &expected, "the table");
     println!("ClickHouse has {} records", expected.len());
+}
+
+#[test]
+fn several_servers_end_with_each_record_on_just_one() {
+    let Some(mut servers) = spread::start::<3>() else { return };
+    let (mut source, table) = (Source::new(), spread::table(&servers));
+    ship_through_kills(&mut source, &format!("--to {table}"), |rng| {
+        servers.choose_mut(rng).unwrap().kill_and_restart()
+    });
+    assert_same_lines(&look_up(&table, ""), &source.lines(), "the tables");
+    assert!(servers.iter().all(|server| spread::rows(server) > 0));
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn source() -> Source {
 }
 
 /// Adds a gap at a tap of the first record, and returns its path and its line.
-fn find_gap(source: &Source) -> (String, String) {
+pub fn find_gap(source: &Source) -> (String, String) {
     let first: Value = source.lines()[0].parse().unwrap();
     let at = |second: u64| START + second * SECOND;
     let file = late_gaps::file(&LateGap {

@@ -16,6 +16,7 @@ mod restores;
 pub mod servers;
 mod sink_faults;
 mod source;
+mod spread;
 mod tables;
 mod ttl;
 mod unshipped;

@@ -85,7 +85,15 @@ impl ClickHouse {
     }
 
     pub fn kill_and_restart(&mut self) {
+        self.kill();
+        self.restart();
+    }
+
+    pub fn kill(&mut self) {
         self.job.process.kill().unwrap();
+    }
+
+    pub fn restart(&mut self) {
         self.job = Job::start(&mut self.command);
         listening(&mut self.job);
     }

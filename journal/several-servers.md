@@ -1,0 +1,42 @@
+# Several ClickHouse servers
+
+Full load is 17 TB a day in a table, and 11 to 13 cores of inserts. No one server takes that.
+
+## What shares gave
+
+Nothing that is safe. Two shares with one `--name` and two servers displace each other. With two names, each cursor lacks half of the
+files: retention stops, and every search fails with "has not been shipped". `Distributed` tables were already [refused](shipping.md), since they double rows.
+
+## Options
+
+None but the last was built, so there are no figures for the others.
+
+| Option | Why not |
+|---|---|
+| One cursor, and a target that routes each block | Workers that wait for one server soon stop all. Receipts, the comparison of blocks, refills and statements would each need to know servers |
+| Split each file by a hash of the connection | SQL views would then work on each server alone, but not a NAT's legs. Blocks get N times smaller, or each shipper decodes every file |
+| **A whole shipper for each server, in one process. A hash of its path gives each file to one** | Chosen |
+
+A shipper gives another server's file a receipt with no blocks, without reading it. So retention, the search for lost files, statements, refills and late
+gaps work as they did, and know nothing of servers. The price is N times the listings and receipts.
+
+## What can go wrong with the list
+
+| Mistake | Guard |
+|---|---|
+| Another order or number, for a shipper or a search | The table has its place as the constant column `spread`. `CREATE TABLE IF NOT EXISTS` settles it, and every reading of the definition checks it, so before each insert too |
+| A refused list has already filled the new server | No table is created until all servers have answered and none objects. They are created in turn, which also catches one server under two names |
+| The tables are dropped and made again on three servers, and the old receipts pass over files that are now theirs | The place is part of the cursor's name and of its mark |
+| One server has never heard of a sink | A search compares the sinks that the servers have statements of |
+
+## Adding a server
+
+The list cannot grow. Its owner ships to a new database on the longer list, and lets the old one expire.
+
+Growth in place needs a time from which the new count holds, on which all servers and all shares of all sinks agree before any of them sees a later file.
+Files can appear with any time, an insert of a killed shipper can still be on its way, and a change that stops halfway leaves servers that disagree.
+A jump hash with a time of hand-over in each old table's definition looked sound on paper, and was not built.
+
+## Runs
+
+All on chdb 26.12, since neither Debian (18.16) nor conda-forge has a recent server.
