@@ -8,6 +8,7 @@ mod digester;
 mod digests;
 mod expired;
 mod file_kind;
+mod hangs;
 mod holes;
 mod late_gaps;
 mod misdated;
@@ -31,6 +32,7 @@ pub use digests::{
 };
 pub use expired::{Expired, has_records, is_outlived};
 pub use file_kind::FileKind;
+pub use hangs::Hang;
 pub use late_gaps::{list_late_gaps, read_late_gap, read_late_gaps};
 pub use misdated::{is_only_misdated, note_misdated};
 pub use moving::{ShipperList, hold_copied_records};

@@ -1,19 +1,14 @@
-//! Gives up requests to a sink's directory that hang. On a dead mount they may never return, even once it is replaced.
-//!
-//! Each one keeps its thread. So the limit grows with the length of the hang, and a day of it costs about 55.
+//! A node's limits for [requests that hang](Sink::guarded), and its record of the present hang.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, ensure};
-use crosstap_sink::Sink;
-use tokio::time::timeout;
+use anyhow::bail;
+use crosstap_sink::{Hang, Sink};
 
 use super::{HUNG_AFTER, NodeSink};
 
 /// Half of the runtime's pool. Raft needs some too.
 const MAX_THREADS: usize = 256;
-/// In a long hang, a request gets this share of the time that it has lasted.
-const SHARE_OF_HANG: u32 = 8;
 /// The limit doubles up to this, since the sink may only be slow.
 const LONGEST_SLOW: Duration = Duration::from_secs(60);
 
@@ -29,7 +24,7 @@ pub(super) struct Hangs {
 impl Hangs {
     fn limit(&self, now: Instant) -> Duration {
         let hung_for = self.since.map_or(Duration::ZERO, |since| now - since);
-        (2 * self.last_write).max(HUNG_AFTER + hung_for).min(LONGEST_SLOW).max(hung_for / SHARE_OF_HANG)
+        (2 * self.last_write).max(HUNG_AFTER + hung_for).min(LONGEST_SLOW).max(Hang::share_of(hung_for))
     }
 
     pub fn start_afresh(&mut self) {
@@ -43,27 +38,25 @@ impl Hangs {
 }
 
 impl NodeSink {
-    /// Fails if the request hangs for longer than its `allowance` and the present limit. S3 has limits of its own.
+    /// Fails if the request hangs for longer than its `allowance` and the present limit.
     pub async fn bounded<T>(
         &self,
         sink: &Sink,
         allowance: Duration,
         request: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
-        let hangs = &self.0.hangs;
-        if !sink.is_directory() {
-            return request.await;
-        }
-        let address = sink.address();
-        ensure!(
-            sink.busy_threads() < MAX_THREADS,
-            "{MAX_THREADS} requests to the sink {address} hang; if it is repaired and they do not end, restart this node"
-        );
+        let (hangs, address) = (&self.0.hangs, sink.address());
         let limit = allowance.max(hangs.borrow().limit(Instant::now()));
-        timeout(limit, request).await.unwrap_or_else(|_| {
-            hangs.send_modify(|hangs| _ = hangs.since.get_or_insert_with(Instant::now));
-            Err(anyhow!("the sink {address} does not answer"))
-        })
+        match sink.guarded(limit, MAX_THREADS, request).await {
+            Ok(outcome) => outcome,
+            Err(Hang::Crowded) => bail!(
+                "{MAX_THREADS} requests to the sink {address} hang; if it is repaired and they do not end, restart this node"
+            ),
+            Err(Hang::Silent) => {
+                hangs.send_modify(|hangs| _ = hangs.since.get_or_insert_with(Instant::now));
+                bail!("the sink {address} does not answer")
+            }
+        }
     }
 
     pub(super) async fn bounded_write<T>(

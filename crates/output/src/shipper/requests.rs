@@ -4,19 +4,17 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use crosstap_sink::{Sink, SinkError};
+use crosstap_sink::{Hang, Sink, SinkError};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shipper;
-use super::hangs::{HUNG_AFTER, within};
+use super::hangs::{HUNG_AFTER, silence};
 use crate::target::DeliveryFailure;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// For how long a shipper that does not follow the sink repeats a failed request.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A request that hangs keeps its thread. So the next gets this share of the hang's length on top, and a day costs 55.
-const SHARE_OF_HANG: u32 = 8;
 /// Three quarters of the runtime's pool.
 const MOST_THREADS: usize = 384;
 /// A request counts as a failure each time that it has waited so long, so that monitoring sees it.
@@ -58,21 +56,24 @@ impl Shipper {
     ) -> anyhow::Result<T> {
         let start = Instant::now();
         self.insist(async || {
-            if sink.busy_threads() >= MOST_THREADS {
-                let problem =
-                    anyhow!("too many requests to {} hang; start the shipper again", sink.address());
-                return Err(DeliveryFailure::Lasting(problem));
-            }
             let attempt = async {
                 let error = match request().await {
-                    Ok(answer) => return Ok(Ok(answer)),
+                    Ok(answer) => return Ok(answer),
                     Err(error) => error,
                 };
-                let other = sink.pinned().await.ok().filter(|present| !present.continues(sink));
-                other.map(|other| Err(DeliveryFailure::Lasting(Replaced(other).into()))).ok_or(error)
+                Err(match sink.pinned().await.ok().filter(|present| !present.continues(sink)) {
+                    Some(other) => DeliveryFailure::Lasting(Replaced(other).into()),
+                    None => DeliveryFailure::passing(error),
+                })
             };
-            let limit = HUNG_AFTER + start.elapsed() / SHARE_OF_HANG;
-            within(limit, (sink, ""), attempt).await.map_err(DeliveryFailure::passing)?
+            match sink.guarded(HUNG_AFTER + Hang::share_of(start.elapsed()), MOST_THREADS, attempt).await {
+                Ok(outcome) => outcome,
+                Err(Hang::Silent) => Err(DeliveryFailure::passing(silence(sink, ""))),
+                Err(Hang::Crowded) => Err(DeliveryFailure::Lasting(anyhow!(
+                    "too many requests to {} hang; start the shipper again",
+                    sink.address()
+                ))),
+            }
         })
         .await
     }

@@ -2,7 +2,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use crosstap_export::{Exporter, Labels, SMALL_FILE_BYTES, seal};
-use crosstap_sink::{Sink, off_thread, read_records};
+use crosstap_sink::{Hang, Sink, off_thread, read_records};
 use crosstap_testkit::{PushWhole, RecordMaker, S3Server};
 
 async fn stores_lists_and_reads(sink: Sink) {
@@ -222,5 +222,23 @@ fn a_write_to_a_directory_that_is_given_up_frees_its_bytes_and_leaves_no_file() 
             assert!(sink.get("b").await.unwrap() == bytes[..len]);
         }
         assert_eq!(dir.path().read_dir().unwrap().count(), 1);
+    });
+}
+
+#[test]
+fn a_request_that_hangs_is_given_up_and_its_thread_counts_against_the_next() {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    runtime.spawn_blocking(move || released.recv());
+    runtime.block_on(async {
+        let list = async |limit, threads| sink.guarded(limit, threads, sink.list("")).await.err();
+        for hang in [Hang::Silent, Hang::Silent, Hang::Crowded] {
+            assert_eq!(list(Duration::from_millis(1), 2).await, Some(hang));
+        }
+        drop(release);
+        assert_eq!(list(Duration::MAX, 3).await, None);
     });
 }
