@@ -4,17 +4,21 @@
     measure-shipping.py cost BINARY SINK
     measure-shipping.py search BINARY SINK [--rows 300000000]
 
-The targets are those of the tests, so Python needs chdb and confluent-kafka.
+The targets are those of the tests, so Python needs chdb and confluent-kafka. The IPFIX collectors discard what they get.
 Tables go in TMPDIR. The sink gets cursors, which are removed again.
 """
 
 import argparse
 import os
+import re
 import secrets
 import shutil
+import socket
+import socketserver
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -56,6 +60,25 @@ def clickhouse() -> Iterator[tuple[str, int]]:
         yield f"127.0.0.1:{port}", pid
 
 
+class Discarding(socketserver.BaseRequestHandler):
+    def handle(self) -> None:
+        while self.request.recv(1 << 20):
+            pass
+
+
+@contextmanager
+def collectors() -> Iterator[tuple[int, int]]:
+    """Yields a UDP port and a TCP port."""
+    with (
+        socket.socket(type=socket.SOCK_DGRAM) as udp,
+        socketserver.ThreadingTCPServer(("127.0.0.1", 0), Discarding) as tcp,
+    ):
+        udp.bind(("127.0.0.1", 0))
+        threading.Thread(target=tcp.serve_forever, daemon=True).start()
+        yield udp.getsockname()[1], tcp.socket.getsockname()[1]
+        tcp.shutdown()
+
+
 def sql(address: str, query: str) -> str:
     connection = HTTPConnection(address)
     connection.request("POST", "/", query.encode())
@@ -80,11 +103,13 @@ def ship(binary: str, sink: Path, title: str, *options: str) -> int:
     _, status, usage = os.wait4(process.pid, 0)
     seconds = time.monotonic() - start
     assert status == 0, log
-    shutil.rmtree(sink / "shippers" / CURSOR)
-    records = int(log.rpartition("delivered ")[2].split()[0])
-    cores = (usage.ru_utime + usage.ru_stime) / records * FULL_LOAD
+    for cursor in list(sink.glob(f"shippers/{CURSOR}*")):
+        shutil.rmtree(cursor)
+    records = sum(map(int, re.findall(r"delivered (\d+) records", log)))
+    per_cpu_second = records / (usage.ru_utime + usage.ru_stime)
     print(
-        f"{title:24} {cores:5.1f} cores at full load, {usage.ru_maxrss >> 10} MiB, {records / seconds:,.0f} records/s"
+        f"{title:24} {FULL_LOAD / per_cpu_second:5.1f} cores at full load, {usage.ru_maxrss >> 10} MiB, "
+        f"{records / seconds:,.0f} records/s, {per_cpu_second:,.0f} a CPU-second"
     )
     return records
 
@@ -94,6 +119,10 @@ def measure_cost(binary: str, sink: Path) -> None:
     with tempfile.NamedTemporaryFile("w") as key:
         print(secrets.token_hex(32), file=key, flush=True)
         ship(binary, sink, "  with pseudonyms", "--to", "-", "--pseudonym-key", key.name)
+    with collectors() as (udp, tcp):
+        ship(binary, sink, "IPFIX over TCP", "--to", f"ipfix+tcp://127.0.0.1:{tcp}")
+        ship(binary, sink, "IPFIX over UDP", "--to", f"ipfix://127.0.0.1:{udp}")
+        ship(binary, sink, "  with no limit", "--to", f"ipfix://127.0.0.1:{udp}", "--rate", "1000000000")
     with server("kafka_mock.py") as (brokers, _):
         ship(binary, sink, "Kafka", "--to", f"kafka://{brokers}/records")
     with clickhouse() as (address, pid):
@@ -102,6 +131,11 @@ def measure_cost(binary: str, sink: Path) -> None:
         cores = (cpu_seconds(pid) - before) / records * FULL_LOAD
         print(f"{'  its engine meanwhile':24} {cores:5.1f} cores at full load")
         assert sql(address, "SELECT count() FROM records") == str(records)
+    with clickhouse() as (first, _), clickhouse() as (second, _), clickhouse() as (third, _):
+        ship(binary, sink, "three ClickHouse servers", "--to", f"clickhouse://{first},{second},{third}")
+        rows = [int(sql(address, "SELECT count() FROM records")) for address in (first, second, third)]
+        print(f"{'  their rows':24} {rows}")
+        assert sum(rows) == records
 
 
 def multiply(address: str, table: str, rows: int) -> None:
