@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use crosstap_packet::TapId;
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
-use crate::{Direction, Handshake, Inferred, PartialScope, Path, Record};
+use crate::{Direction, Handshake, Inferred, PartialScope, Path, Record, TapOrder};
 
 /// What is added to one minute's sums. Its traffic is signed, since later packets can revise a cause of loss.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct Booking<'a> {
     pub server: SocketAddr,
     /// Client to server, then server to client, as in `traffic`.
     pub taps: [&'a [TapId]; 2],
+    /// The order among each direction's `taps`. Only a count needs it.
+    pub order: [TapOrder; 2],
     /// In what way the booking is partial, or `None` if no tap was missing. What has [`PartialScope::OwnTaps`] is left
     /// out of the reports' rates.
     pub scope: Option<PartialScope>,
@@ -60,6 +62,7 @@ impl<'a> Booking<'a> {
             client: record.client,
             server: record.server,
             taps: [&record.c2s.taps, &record.s2c.taps],
+            order: Default::default(),
             scope: None,
             is_attempt: record.is_attempt(),
             counted: None,

@@ -9,6 +9,7 @@ mod nat;
 mod outcome;
 mod passage;
 mod prefix;
+mod tap_order;
 
 use std::net::SocketAddr;
 
@@ -26,6 +27,7 @@ pub use nat::{NAT64_LENGTHS, Nat, embedded_ipv4};
 pub use outcome::HandshakeOutcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
 pub use prefix::{mask_length, parse_prefix};
+pub use tap_order::TapOrder;
 
 /// Taps without repeats, in ascending order.
 pub type Taps = SmallVec<[TapId; 8]>;

@@ -3,10 +3,10 @@
 //! Whenever it shows another handshake, path or taps, in any of its pieces, that count is replaced. The count and its
 //! replacement belong to the same minute, so no range of minutes holds the one without the other.
 
-use crosstap_packet::TapId;
+use crosstap_packet::{Side, TapId};
 use crosstap_record::{
     Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, PartialScope, Path, Record, Standing,
-    TrackerOutput, Traffic,
+    TapOrder, TrackerOutput, Traffic,
 };
 use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
@@ -24,6 +24,7 @@ const UNSCALED_WINDOW_BYTES: u32 = u16::MAX as u32;
 /// same minute.
 #[inline(always)]
 pub(super) fn first(
+    conn: &impl Tracked,
     record: &Record,
     (scope, one_sided): (Option<PartialScope>, &[TapId]),
     traffic: Option<&mut Booking>,
@@ -38,12 +39,20 @@ pub(super) fn first(
     let standing = Standing { scope, is_surely_one_way, is_unsure };
     let timed = Opening::of(record).filter(|_| !record.handshake.is_attempt());
     let opening = Some(standing.apply(timed.unwrap_or(Opening::untimed(record.handshake, record.path))));
-    let time = first_time(record);
+    let (time, order) = (first_time(record), order(conn, record, [&record.c2s.taps, &record.s2c.taps]));
     match traffic.filter(|traffic| traffic.time.floor(MINUTE) == time.floor(MINUTE)) {
-        Some(traffic) => traffic.counted = opening,
-        None => out.book(&Booking { time, scope, counted: opening, ..Booking::blank(record) }),
+        Some(traffic) => (traffic.counted, traffic.order) = (opening, order),
+        None => out.book(&Booking { time, order, scope, counted: opening, ..Booking::blank(record) }),
     }
     if time == record.first_seen { Counted::As(standing) } else { Counted::Finally }
+}
+
+/// The order that a connection shows now among each direction's `taps`.
+#[inline(always)]
+fn order(conn: &impl Tracked, record: &Record, taps: [&[TapId]; 2]) -> [TapOrder; 2] {
+    let Some(connection) = conn.connection().filter(|own| own.has_links()) else { return Default::default() };
+    let client = if record.client < record.server { Side::Low } else { Side::High };
+    [connection.tap_order(client, taps[0]), connection.tap_order(client.other(), taps[1])]
 }
 
 #[inline]
@@ -99,11 +108,12 @@ pub(super) fn follow(
         let revised_at = (is_old(record) && !old.handshake.is_attempt()).then_some(record.last_seen);
         let time = conn.connection().map_or(time, Connection::began);
         let blank = Booking { time, revised_at, ..Booking::blank(record) };
-        take_back(&blank, old, (stood, is_turned), out);
+        let order_among = |own: &HandshakeOutcome| order(conn, record, [&own.taps[0], &own.taps[1]]);
+        take_back(&Booking { order: order_among(old), ..blank }, old, (stood, is_turned), out);
         let timed = Opening::of(record).filter(|_| !is_timed(old) && is_timed(&new));
         let counted = Some(standing.apply(timed.unwrap_or(Opening::untimed(new.handshake, new.path))));
         let blank = Booking { taps: [&new.taps[0][..], &new.taps[1]], scope, ..blank };
-        out.book(&Booking { counted, ..blank });
+        out.book(&Booking { order: order_among(&new), counted, ..blank });
         if let Some(baseline) = baseline.filter(|_| earlier.is_none() && stood.scope == scope && !is_turned) {
             move_retries(&blank, old, baseline, out);
         }
@@ -135,10 +145,10 @@ pub(super) fn move_to(
     out: &mut dyn TrackerOutput,
 ) {
     let Some((outcome, standing)) = standing_count(conn, counted, baseline) else { return };
-    let blank = Booking { time: conn.connection.began(), ..Booking::blank(record) };
+    let taps = [&outcome.taps[0][..], &outcome.taps[1]];
+    let blank = Booking { time: conn.connection.began(), order: order(conn, record, taps), ..Booking::blank(record) };
     take_back(&blank, outcome, (standing, false), out);
     let counted = Some(standing.apply(Opening::untimed(outcome.handshake, outcome.path)));
-    let taps = [&outcome.taps[0][..], &outcome.taps[1]];
     out.book(&Booking { time, taps, scope: standing.scope, counted, ..blank });
 }
 

@@ -239,6 +239,7 @@ impl<'a> Bookkeeper<'a> {
             Counted::No if record.resumed_from.is_none() => match can_wait {
                 true => Counted::No,
                 false => count::first(
+                    conn,
                     record,
                     (whole, one_sided),
                     baseline.is_none().then_some(&mut booking),

@@ -49,6 +49,19 @@ impl AddressMap {
         if address.is_ipv4() { &self.v4 } else { &self.v6 }.get(number(address))
     }
 
+    /// The largest prefix around a mapped address within which no block begins or ends.
+    #[inline]
+    pub fn prefix_of(&self, address: IpAddr) -> Option<IpNet> {
+        let address = address.to_canonical();
+        let (ranges, own) = (if address.is_ipv4() { &self.v4 } else { &self.v6 }, number(address));
+        let at = ranges.position(own).filter(|&at| ranges.values[at].is_some())?;
+        // It must leave out the address before the range, and the one after it.
+        let outside = ranges.starts[at].checked_sub(1).into_iter().chain(ranges.starts.get(at + 1).copied());
+        let length = outside.map(|other| (own ^ other).leading_zeros() as u8 + 1).max().unwrap_or(0);
+        let whole = IpNet::from(address);
+        Some(IpNet::new_assert(address, length.min(whole.max_prefix_len())).trunc())
+    }
+
     /// All that the addresses of these prefixes map to.
     pub fn within(&self, prefixes: &[IpNet]) -> BTreeSet<u32> {
         let mut values = BTreeSet::new();
@@ -117,10 +130,15 @@ impl Ranges {
 
     #[inline]
     fn get(&self, address: u128) -> Option<u32> {
+        self.values[self.position(address)?]
+    }
+
+    #[inline]
+    fn position(&self, address: u128) -> Option<usize> {
         let slot = (address >> self.shift) as usize;
         let [from, to] = self.index.get(slot..)?.first_chunk()?.map(|at| at as usize);
         let after = from + self.starts[from..to].partition_point(|&start| start <= address);
-        self.values[after.checked_sub(1)?]
+        after.checked_sub(1)
     }
 
     fn build_index(&mut self) {

@@ -61,6 +61,12 @@ impl AutonomousSystems {
         self.numbers.get(address)
     }
 
+    /// The table's prefix that holds `address`. Where a smaller one lies within that, it is the largest part that spares it.
+    #[inline]
+    pub(crate) fn prefix_of(&self, address: IpAddr) -> Option<ipnet::IpNet> {
+        self.numbers.prefix_of(address)
+    }
+
     /// The numbers of the systems that hold any address of these prefixes.
     pub(crate) fn within(&self, prefixes: &[ipnet::IpNet]) -> BTreeSet<u32> {
         self.numbers.within(prefixes)

@@ -57,6 +57,7 @@ pub struct DigestBuilder {
 impl DigestBuilder {
     pub fn with_minute(mut self, minute: u64, mut summary: Summary) -> DigestBuilder {
         summary.tables.pauses.unseen = SampledShare::of_minute(minute, &summary).unseen;
+        summary.tables.routes.date(minute);
         self.add_events(minute, &summary);
         self.add_sums(summary);
         self

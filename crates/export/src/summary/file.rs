@@ -69,6 +69,8 @@ struct NewestTables<'a> {
     nat_taps: &'a [u8],
     paired: &'a [u8],
     suspects: &'a [u8],
+    #[serde(serialize_with = "at_once")]
+    routes: &'a [u8],
 }
 
 /// A row that later versions store as version 3 did, with more after it.
@@ -250,6 +252,10 @@ impl Summary {
         let has_traffic = !contents.aggregates[Scope::Tap as usize].is_empty();
         self.tables.precedes_version_5 |=
             contents.newest.precedes_version_5 || (contents.version < 5 && has_traffic);
+        match contents.version {
+            6.. => self.tables.routes.add_encoded(contents.newest.routes, wanted, own).map_err(FormatError::damaged)?,
+            _ => self.tables.routes.has_uncounted |= has_traffic,
+        }
         if wanted.revisions && contents.version > 5 {
             let revisions = postcard::from_bytes(contents.newest.revisions).map_err(FormatError::damaged)?;
             self.tables.revisions.merge(&revisions, |key| own_key(key, &ids).unwrap_or((NO_NAME, NO_NAME)));
@@ -291,6 +297,7 @@ pub(super) fn encode(
     let nat_taps = encode_rows(&tables.nat_taps, &mut used, |_| ());
     let paired = tables.paired.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
     let suspects = tables.suspects.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
+    let routes = tables.routes.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
     let mut revisions = Revisions::default();
     revisions.merge(&tables.revisions, |key| used.key(key));
     let revisions = postcard::to_stdvec(&revisions).expect(PLAIN_DATA);
@@ -323,6 +330,7 @@ pub(super) fn encode(
             nat_taps: &nat_taps,
             paired: &paired,
             suspects: &suspects,
+            routes: &routes,
         },
         version: VERSION,
     };

@@ -7,7 +7,7 @@ use super::nats::{LegBooking, NatFinder, PairedSample, Part};
 use super::round_trips::Timed;
 use super::scope::each_place;
 use super::tallies::Tallies;
-use super::{Aggregate, NO_NAME, RoundTrips, SCOPES, Servers, SummaryTable, SummaryTables, Victims};
+use super::{Aggregate, NO_NAME, RoundTrips, RouteCounts, SCOPES, Servers, SummaryTable, SummaryTables, Victims};
 use crate::labels::Labels;
 
 #[derive(Default)]
@@ -15,6 +15,7 @@ pub struct Lasting {
     servers: Servers,
     tallies: Tallies,
     victims: Victims,
+    pub routes: RouteCounts,
     round_trips: [SummaryTable<RoundTrips>; SCOPES],
     systems: SummaryTable<Aggregate>,
     paired: PairedSample,
@@ -30,6 +31,9 @@ impl Lasting {
         server.prefetch();
         meanwhile();
         self.victims.add(booking, [ends[1]]);
+        if RouteCounts::concerns(booking) {
+            self.routes.book(booking, labels);
+        }
         if let Some(timed) = Timed::of(booking) {
             // Only one of a connection's counts has its round trips.
             if booking.counted.is_some_and(|opening| opening.rtt_min_us.is_some()) {
@@ -64,6 +68,9 @@ impl Lasting {
         self.servers.row(address).prefetch();
         meanwhile();
         self.victims.add(&booking.share, [address]);
+        if RouteCounts::concerns(booking.whole) {
+            self.routes.book_leg(booking, labels);
+        }
         if let Some(timed) = Timed::of(booking.whole) {
             booking.each_place(labels, |scope, name, part| {
                 if part != Part::Share || booking.leg.leg == Leg::Inside {
@@ -104,6 +111,7 @@ impl Lasting {
         let timed_rows: usize = self.round_trips.iter().map(|table| table.rows.len()).sum();
         self.server_bytes()
             + self.victims.memory_bytes()
+            + self.routes.memory_bytes()
             + self.systems.memory_bytes()
             + self.paired.memory_bytes()
             + self.suspects.memory_bytes()
@@ -114,6 +122,7 @@ impl Lasting {
         self.tallies.settle(&mut self.servers);
         (tables.servers, tables.victims) = (self.servers, self.victims);
         (tables.round_trips, tables.systems) = (self.round_trips, self.systems);
+        tables.routes = self.routes;
         (tables.paired, tables.suspects) = (self.paired, self.suspects);
     }
 }

@@ -43,6 +43,7 @@ impl Summary {
         // Several taps' rows may count a connection twice, and a tap's row has all of a NAT's leg.
         let is_exact = late.len() == 1 && tables.nats.rows.is_empty();
         tables.nats.rows.iter_mut().for_each(|(_, sums)| sums.doubt());
+        tables.routes.leave_out(late);
         for scope in [Scope::Total, Scope::Tap, Scope::Site, Scope::Pair, Scope::Group] {
             for (key, row) in &mut tables.aggregates[scope as usize].rows {
                 row.doubt(match scope {

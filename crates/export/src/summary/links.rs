@@ -267,7 +267,7 @@ fn seconds(from: CaptureTime, to: CaptureTime) -> u64 {
     if from <= to { (2 << second_of(to)) - (1 << second_of(from)) } else { 0 }
 }
 
-fn widen<T: Ord + Copy>(extremes: &mut Option<(T, T)>, other: Option<(T, T)>) {
+pub(super) fn widen<T: Ord + Copy>(extremes: &mut Option<(T, T)>, other: Option<(T, T)>) {
     if let Some((low, high)) = other {
         *extremes = Some(extremes.map_or((low, high), |own| (own.0.min(low), own.1.max(high))));
     }

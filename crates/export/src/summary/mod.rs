@@ -23,6 +23,7 @@ mod paused_minutes;
 mod pauses;
 mod revisions;
 mod round_trips;
+mod route_counts;
 mod routes;
 mod rows;
 mod sampled_share;
@@ -54,6 +55,8 @@ pub(crate) use paused_minutes::PausedMinutes;
 pub use pauses::{PausedShard, PausedSpell, Pauses};
 pub use revisions::Revisions;
 pub use round_trips::{Histogram, RoundTrips};
+use route_counts::RouteCounts;
+pub use route_counts::{CountTable, RouteCount, RouteKey, RoutePlace, RouteScope, Sight, WRITTEN_ROUTES, WayKey};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined, Unsure, is_much};
 pub use sampled_share::SampledShare;
 use scope::SCOPES;
@@ -76,11 +79,13 @@ pub struct Wanted {
     /// The memory for the servers. With under 10 MiB more are dropped, and their errors say so.
     pub server_bytes: u64,
     pub revisions: bool,
+    /// The table of routes that is read. With `None`, all are if `scope` is `None` too.
+    pub routes: Option<RouteScope>,
 }
 
 impl Wanted {
     pub const ALL: Wanted =
-        Wanted { scope: None, links: true, servers: true, server_bytes: u64::MAX, revisions: true };
+        Wanted { scope: None, links: true, servers: true, server_bytes: u64::MAX, revisions: true, routes: None };
 }
 
 /// Tables whose keys are numbered names.
@@ -105,6 +110,7 @@ pub struct SummaryTables {
     /// Histograms of round trips, with the keys of `aggregates`. Pairs are too many to have any.
     round_trips: [SummaryTable<RoundTrips>; SCOPES],
     pub victims: Victims,
+    pub routes: RouteCounts,
     /// Each tap's sum of [`crosstap_record::Passage::missed_bytes`].
     pub missed_bytes: SummaryTable<Count>,
     /// The links, by upstream and downstream tap.
@@ -185,6 +191,7 @@ impl Summary {
         self.tables.systems.merge(&other.tables.systems, std::convert::identity);
         self.tables.missed_bytes.merge(&other.tables.missed_bytes, own);
         self.tables.victims.merge(&other.tables.victims);
+        self.tables.routes.merge(&other.tables.routes, own);
         self.problems.extend_from_slice(&other.problems);
         self.is_abandoned |= other.is_abandoned;
         self.tables.links.merge(&other.tables.links, own);

@@ -94,6 +94,7 @@ fn pairs(booking: &Booking, labels: &Labels) -> Vec<(Scope, RowKey)> {
 impl Summary {
     /// Gathers the revisions that `later` has for these `minutes`, in the table of `scope` and that of the taps.
     pub fn gather_revisions(&mut self, mut later: Summary, minutes: &Range<u64>, scope: Scope) {
+        self.gather_route_revisions(&later, minutes);
         let own = self.names.translate(&later.names);
         self.sites.extend(later.sites.iter().map(|(&tap, &site)| (own(tap), own(site))));
         let revisions = &mut later.tables.revisions;

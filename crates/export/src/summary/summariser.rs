@@ -54,6 +54,7 @@ impl Summariser {
         }
         if let Some(now) = booking.revised_at {
             self.minutes.entry(minute_of(now)).or_default().tables.revisions.book(booking, labels);
+            self.lasting.entry(minute_of(now)).or_default().routes.book(booking, labels);
             return self.count_booking(labels);
         }
         let minute = minute_of(booking.time);
@@ -73,6 +74,7 @@ impl Summariser {
         let (own, minute) = (&LegBooking::new(booking, leg, labels), minute_of(booking.time));
         if let Some(now) = booking.revised_at {
             self.minutes.entry(minute_of(now)).or_default().tables.revisions.book_leg(own, labels);
+            self.lasting.entry(minute_of(now)).or_default().routes.book_leg(own, labels);
         } else {
             self.lasting.entry(minute).or_default().book_leg(own, labels, || {
                 let tables = self.legs.entry((minute, leg.nat)).or_default();
