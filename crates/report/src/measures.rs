@@ -60,7 +60,7 @@ pub fn measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool) -> C
         ReportKind::Loss | ReportKind::Links => loss(aggregate),
         ReportKind::Rtt => rtt(aggregate),
         ReportKind::Handshakes => handshakes(aggregate),
-        ReportKind::Taps | ReportKind::Gaps => traffic(aggregate),
+        ReportKind::Taps | ReportKind::Gaps | ReportKind::Routes => traffic(aggregate),
     });
     for (_, value) in cells.iter_mut().filter(|(column, _)| is_biased(column, aggregate)) {
         *value = Value::Null;
@@ -127,7 +127,9 @@ pub fn later_measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool
             ("handshake_retries", sum(aggregate, "handshake_retries")),
             ("left_out_packets", left_out_packets(aggregate)),
         ],
-        ReportKind::Rtt | ReportKind::Taps | ReportKind::Gaps | ReportKind::Links => Vec::new(),
+        ReportKind::Rtt | ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes => {
+            Vec::new()
+        }
     };
     cells.push(("other_taps", count(other_taps(aggregate))));
     cells
@@ -174,7 +176,7 @@ pub fn weight(kind: ReportKind, aggregate: &Aggregate) -> (u64, u64) {
         ReportKind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
         ReportKind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
         ReportKind::Handshakes => (aggregate.connections(), 0),
-        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links => (0, 0),
+        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes => (0, 0),
     }
 }
 

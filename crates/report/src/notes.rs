@@ -5,9 +5,12 @@ use std::ops::Range;
 use crosstap_export::layout::minutes_text;
 use crosstap_export::summary::{Measure, Scope, Summary, Undetermined};
 
+use crate::missing::MissingTaps;
 use crate::nats::undeclared_note;
 use crate::view::View;
 use crate::{By, ReportKind};
+
+const ONLY_MISSING: &str = "What passed only missing taps is in no row.";
 
 /// What any tap's row shows, in any minute of a range.
 #[derive(Default)]
@@ -62,12 +65,23 @@ impl Doubts {
         &self.abandoned
     }
 
-    pub fn notes(&self, view: View, is_of_links: bool) -> Vec<String> {
-        let View { kind, by, scope, missing, .. } = view;
-        let abandoned = self.abandoned.iter().map(|minutes| {
+    fn abandoned_notes(&self) -> impl Iterator<Item = String> {
+        self.abandoned.iter().map(|minutes| {
             let time = minutes_text(minutes.clone());
             format!("Some traffic of {time} was abandoned, so its counts are too low and it has no rates or means.")
-        });
+        })
+    }
+
+    pub fn route_notes(&self, missing: &MissingTaps) -> Vec<String> {
+        let mut notes = missing.notes(true);
+        notes.extend(self.abandoned_notes().chain(missing.has_missing().then(|| ONLY_MISSING.into())));
+        notes.extend(undeclared_note(&self.suspects.undeclared_nats()));
+        notes
+    }
+
+    pub fn notes(&self, view: View, is_of_links: bool) -> Vec<String> {
+        let View { kind, by, scope, missing, .. } = view;
+        let abandoned = self.abandoned_notes();
         if kind == ReportKind::Gaps {
             return abandoned.collect();
         }
@@ -84,7 +98,7 @@ impl Doubts {
             ReportKind::Handshakes => {
                 "An answer that no tap saw may have crossed a missing one, so those handshakes are undetermined."
             }
-            _ => "What passed only missing taps is in no row.",
+            _ => ONLY_MISSING,
         };
         note(missing.has_missing(), open);
         note(

@@ -24,6 +24,8 @@ pub enum ReportKind {
     Gaps,
     /// Every link between two taps with its loss and delay, worst first
     Links,
+    /// The taps that connections pass on the way out and on the way back, and since when
+    Routes,
 }
 
 impl ReportKind {
@@ -59,13 +61,13 @@ pub enum By {
     Server,
     /// The client addresses that lost the most on the --link
     Client,
-    /// The servers' prefixes with the most failed handshakes. With --link, the clients' /24 and /48 that lost the most on it
+    /// The servers' prefixes with the most failed handshakes, or with their routes. With --link, the clients' /24 and /48 that lost the most on it
     Prefix,
 }
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Query {
-    /// What each row stands for [default: pair for asymmetry, link for links, else tap]
+    /// What each row stands for [default: pair for asymmetry, link for links, total for routes, else tap]
     #[arg(long)]
     pub by: Option<By>,
     /// Widened to whole minutes.

@@ -52,6 +52,9 @@ pub async fn report_with_open(
     query: &Query,
     open: Option<StillOpen>,
 ) -> Result<ReportTable, ReportError> {
+    if kind == ReportKind::Routes {
+        return crate::routes::report(sink, query).await;
+    }
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
@@ -284,7 +287,10 @@ const UNFOLLOWED: &str = "Handshakes that were still being retried when a shard 
     they may have succeeded. So the minutes just before have no rates or means.";
 
 /// Audits the files of the stretches that have no digest. The others were audited when theirs was written.
-async fn inspect_undigested(sink: &Sink, stretches: &[MinuteStretch]) -> Result<AuditFindings, SinkError> {
+pub(crate) async fn inspect_undigested(
+    sink: &Sink,
+    stretches: &[MinuteStretch],
+) -> Result<AuditFindings, SinkError> {
     let mut all = AuditFindings::default();
     for MinuteStretch { minutes, digest } in stretches {
         if digest.is_none() {
@@ -311,7 +317,7 @@ pub(crate) async fn look_back(
 }
 
 /// Finds the gaps that cover a silence in which the range ends. Only their last minutes tell of them.
-async fn look_ahead(sink: &Sink, end: u64, missing: &mut MissingTaps) -> Result<(), SinkError> {
+pub(crate) async fn look_ahead(sink: &Sink, end: u64, missing: &mut MissingTaps) -> Result<(), SinkError> {
     let minutes = load::each_minute(sink, end..u64::MAX, SMALLEST).take(Absence::LAST_MINUTES as usize + 1);
     let mut minutes = std::pin::pin!(minutes);
     while let Some((minute, summary)) = minutes.try_next().await? {
@@ -325,7 +331,7 @@ async fn look_ahead(sink: &Sink, end: u64, missing: &mut MissingTaps) -> Result<
 
 /// Reads back to the starts of the gaps that were under way when the range began. A summary of version 4 leads there in
 /// one step, and an older one only to the minute before it.
-async fn trace_gaps(sink: &Sink, missing: &mut MissingTaps) -> Result<(), SinkError> {
+pub(crate) async fn trace_gaps(sink: &Sink, missing: &mut MissingTaps) -> Result<(), SinkError> {
     for _ in 0..TRACED_MINUTES {
         let Some(minute) = missing.minute_to_trace() else { break };
         let summary = read_minute(sink, minute, SMALLEST).await?;

@@ -14,8 +14,18 @@ use crate::load::{self, Amendments, SMALLEST};
 /// Reads on to the end of the sink, since a connection can last for any time. Damage to those files is in the result's
 /// `problems`.
 pub async fn gather(sink: &Sink, minutes: &Range<u64>, scope: Scope) -> Result<Summary, SinkError> {
+    gather_with(sink, minutes, scope, SMALLEST).await
+}
+
+/// Also gathers the revisions of the routes that are `wanted`.
+pub async fn gather_with(
+    sink: &Sink,
+    minutes: &Range<u64>,
+    scope: Scope,
+    wanted: Wanted,
+) -> Result<Summary, SinkError> {
     let later = minutes.start.saturating_add(Booking::REVISED_IN_PLACE / MINUTE)..u64::MAX;
-    let (wanted, none) = (Wanted { revisions: true, ..SMALLEST }, Amendments::default());
+    let (wanted, none) = (Wanted { revisions: true, ..wanted }, Amendments::default());
     let parts = load::each_part(sink, unchecked_stretches(sink, later).await?, &none, wanted, wanted);
     let add = |mut gathered: Summary, mut part: load::LoadedMinutes| {
         gathered.problems.append(&mut part.sums.problems);

@@ -21,7 +21,7 @@ const MONDAY_MINUTES: u64 = 3 * DAY_MINUTES;
 
 #[derive(Clone, Copy)]
 pub struct TimeUnit {
-    column: &'static str,
+    pub column: &'static str,
     pub minutes: u64,
 }
 
@@ -39,7 +39,7 @@ impl By {
 }
 
 impl TimeUnit {
-    fn around(self, minute: u64) -> Range<u64> {
+    pub fn around(self, minute: u64) -> Range<u64> {
         let passed = (minute + MONDAY_MINUTES) % self.minutes;
         minute.saturating_sub(passed)..minute + self.minutes - passed
     }

@@ -146,7 +146,8 @@ pub(super) fn move_to(
 ) {
     let Some((outcome, standing)) = standing_count(conn, counted, baseline) else { return };
     let taps = [&outcome.taps[0][..], &outcome.taps[1]];
-    let blank = Booking { time: conn.connection.began(), order: order(conn, record, taps), ..Booking::blank(record) };
+    let blank =
+        Booking { time: conn.connection.began(), order: order(conn, record, taps), ..Booking::blank(record) };
     take_back(&blank, outcome, (standing, false), out);
     let counted = Some(standing.apply(Opening::untimed(outcome.handshake, outcome.path)));
     out.book(&Booking { time, taps, scope: standing.scope, counted, ..blank });

@@ -253,7 +253,11 @@ impl Summary {
         self.tables.precedes_version_5 |=
             contents.newest.precedes_version_5 || (contents.version < 5 && has_traffic);
         match contents.version {
-            6.. => self.tables.routes.add_encoded(contents.newest.routes, wanted, own).map_err(FormatError::damaged)?,
+            6.. => self
+                .tables
+                .routes
+                .add_encoded(contents.newest.routes, wanted, own)
+                .map_err(FormatError::damaged)?,
             _ => self.tables.routes.has_uncounted |= has_traffic,
         }
         if wanted.revisions && contents.version > 5 {

@@ -7,7 +7,9 @@ use super::nats::{LegBooking, NatFinder, PairedSample, Part};
 use super::round_trips::Timed;
 use super::scope::each_place;
 use super::tallies::Tallies;
-use super::{Aggregate, NO_NAME, RoundTrips, RouteCounts, SCOPES, Servers, SummaryTable, SummaryTables, Victims};
+use super::{
+    Aggregate, NO_NAME, RoundTrips, RouteCounts, SCOPES, Servers, SummaryTable, SummaryTables, Victims,
+};
 use crate::labels::Labels;
 
 #[derive(Default)]

@@ -56,7 +56,9 @@ pub use pauses::{PausedShard, PausedSpell, Pauses};
 pub use revisions::Revisions;
 pub use round_trips::{Histogram, RoundTrips};
 use route_counts::RouteCounts;
-pub use route_counts::{CountTable, RouteCount, RouteKey, RoutePlace, RouteScope, Sight, WRITTEN_ROUTES, WayKey};
+pub use route_counts::{
+    CountTable, RouteCount, RouteKey, RoutePlace, RouteScope, Sight, WRITTEN_ROUTES, WayKey,
+};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined, Unsure, is_much};
 pub use sampled_share::SampledShare;
 use scope::SCOPES;
@@ -84,8 +86,14 @@ pub struct Wanted {
 }
 
 impl Wanted {
-    pub const ALL: Wanted =
-        Wanted { scope: None, links: true, servers: true, server_bytes: u64::MAX, revisions: true, routes: None };
+    pub const ALL: Wanted = Wanted {
+        scope: None,
+        links: true,
+        servers: true,
+        server_bytes: u64::MAX,
+        revisions: true,
+        routes: None,
+    };
 }
 
 /// Tables whose keys are numbered names.

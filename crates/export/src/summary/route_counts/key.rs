@@ -26,7 +26,11 @@ pub enum RouteScope {
 pub enum RoutePlace {
     Total,
     /// A /48 or less has room in a third of an [`IpNet`].
-    Prefix { is_v6: bool, length: u8, bits: [u8; 6] },
+    Prefix {
+        is_v6: bool,
+        length: u8,
+        bits: [u8; 6],
+    },
     System(u32),
     Group(NameId),
     /// All the places that the table had no room for.
@@ -38,7 +42,9 @@ impl RoutePlace {
     #[inline]
     pub(super) fn of_prefix(prefix: IpNet) -> RoutePlace {
         let (is_v6, length, [a, b, c, d, e, f, ..]) = match prefix {
-            IpNet::V4(own) => (false, own.prefix_len(), (u128::from(own.network().to_bits()) << 96).to_be_bytes()),
+            IpNet::V4(own) => {
+                (false, own.prefix_len(), (u128::from(own.network().to_bits()) << 96).to_be_bytes())
+            }
             IpNet::V6(own) => (true, own.prefix_len().min(PREFIX_BITS[1]), own.network().octets()),
         };
         RoutePlace::Prefix { is_v6, length, bits: [a, b, c, d, e, f] }
@@ -48,7 +54,8 @@ impl RoutePlace {
         let RoutePlace::Prefix { is_v6, length, bits: bits @ [a, b, c, d, ..] } = self else { return None };
         let address: IpAddr = match is_v6 {
             false => Ipv4Addr::new(a, b, c, d).into(),
-            true => Ipv6Addr::from(std::array::from_fn::<u8, 16, _>(|at| bits.get(at).copied().unwrap_or(0))).into(),
+            true => Ipv6Addr::from(std::array::from_fn::<u8, 16, _>(|at| bits.get(at).copied().unwrap_or(0)))
+                .into(),
         };
         IpNet::new(address, length).ok()
     }
@@ -99,7 +106,10 @@ impl RouteKey {
 
     pub(super) fn renamed(&self, name: &mut impl FnMut(NameId) -> NameId) -> RouteKey {
         RouteKey {
-            ways: self.ways.each_ref().map(|way| WayKey::new(way.taps.iter().map(|&tap| name(tap)), way.order)),
+            ways: self
+                .ways
+                .each_ref()
+                .map(|way| WayKey::new(way.taps.iter().map(|&tap| name(tap)), way.order)),
             leg: self.leg.map(|(nat, leg, end)| (name(nat), leg, end)),
             sight: self.sight,
         }

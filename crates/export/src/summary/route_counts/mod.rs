@@ -53,7 +53,8 @@ impl RouteCounts {
     #[inline(always)]
     pub(super) fn concerns(booking: &Booking) -> bool {
         let is_established = |opening: &Opening| !opening.handshake.is_attempt();
-        booking.counted.as_ref().is_some_and(is_established) || booking.replaced.as_ref().is_some_and(is_established)
+        booking.counted.as_ref().is_some_and(is_established)
+            || booking.replaced.as_ref().is_some_and(is_established)
     }
 
     #[inline(never)]
@@ -62,7 +63,9 @@ impl RouteCounts {
         for (route, connections) in routes(booking, None, labels) {
             let mut add = self.add_with_server(booking, ends[1], (&route, connections), labels);
             if let Some(systems) = groups.systems() {
-                systems.of_either(ends).for_each(|number| add(RouteScope::System, RoutePlace::System(number)));
+                systems
+                    .of_either(ends)
+                    .for_each(|number| add(RouteScope::System, RoutePlace::System(number)));
             }
             if !groups.names().is_empty() {
                 groups.of_either(ends).for_each(|group| add(RouteScope::Group, RoutePlace::Group(group)));
@@ -75,7 +78,8 @@ impl RouteCounts {
     pub(super) fn book_leg(&mut self, booking: &LegBooking, labels: &Labels) {
         let leg = (labels.nat(booking.leg.nat).name, booking.leg.leg, booking.leg.end);
         for (route, connections) in routes(booking.whole, Some(leg), labels) {
-            let mut add = self.add_with_server(booking.whole, booking.share.server.ip(), (&route, connections), labels);
+            let mut add =
+                self.add_with_server(booking.whole, booking.share.server.ip(), (&route, connections), labels);
             booking.each_system(labels, |number, _| add(RouteScope::System, RoutePlace::System(number)));
             booking.each_group(labels, |group, _| add(RouteScope::Group, RoutePlace::Group(group)));
         }
@@ -96,7 +100,8 @@ impl RouteCounts {
         };
         let mut add = move |scope, place| tables[scope as usize].add(minute, place, route, connections);
         let routed = labels.groups().systems().and_then(|systems| systems.prefix_of(server));
-        let prefix = routed.unwrap_or_else(|| IpNet::new_assert(server, PREFIX_BITS[usize::from(server.is_ipv6())]));
+        let prefix =
+            routed.unwrap_or_else(|| IpNet::new_assert(server, PREFIX_BITS[usize::from(server.is_ipv6())]));
         add(RouteScope::Total, RoutePlace::Total);
         add(RouteScope::Prefix, RoutePlace::of_prefix(prefix));
         add
@@ -113,7 +118,9 @@ impl RouteCounts {
     /// Treats one minute's counts as if these taps had been known to be missing.
     pub(super) fn leave_out(&mut self, late: &[NameId]) {
         let doubt = |route: &RouteKey| match route.sight {
-            _ if route.ways.iter().any(|way| way.taps.iter().any(|tap| late.contains(tap))) => route.blank(Sight::Unknown),
+            _ if route.ways.iter().any(|way| way.taps.iter().any(|tap| late.contains(tap))) => {
+                route.blank(Sight::Unknown)
+            }
             Sight::Whole => RouteKey { sight: Sight::Partial, ..route.clone() },
             _ => route.clone(),
         };
@@ -143,7 +150,8 @@ impl RouteCounts {
     ) -> postcard::Result<()> {
         let stored: StoredRoutes = postcard::from_bytes(bytes)?;
         self.has_uncounted |= stored.has_uncounted;
-        let is_wanted = |at: &usize| wanted.routes.map_or(wanted.scope.is_none(), |scope| scope as usize == *at);
+        let is_wanted =
+            |at: &usize| wanted.routes.map_or(wanted.scope.is_none(), |scope| scope as usize == *at);
         for at in (0..SCOPES).filter(is_wanted) {
             self.own[at].add_encoded(stored.own[at], &mut name)?;
             if wanted.revisions {
@@ -165,7 +173,9 @@ fn routes(
     leg: Option<(NameId, Leg, End)>,
     labels: &Labels,
 ) -> impl Iterator<Item = (RouteKey, i64)> {
-    let way = move |at: usize| WayKey::new(booking.taps[at].iter().map(|&tap| labels.name_ids(tap).tap), booking.order[at]);
+    let way = move |at: usize| {
+        WayKey::new(booking.taps[at].iter().map(|&tap| labels.name_ids(tap).tap), booking.order[at])
+    };
     [(&booking.counted, 1), (&booking.replaced, -1)].into_iter().filter_map(move |(opening, sign)| {
         let opening = opening.as_ref().filter(|opening| !opening.handshake.is_attempt())?;
         let (ways, sight) = match booking.scope {

@@ -95,12 +95,22 @@ impl CountTable {
     }
 
     /// Adds the `other`'s rows of these `minutes`. `name` turns its names into this one's.
-    pub(super) fn merge(&mut self, other: &CountTable, minutes: &Range<u64>, name: &mut impl FnMut(NameId) -> NameId) {
+    pub(super) fn merge(
+        &mut self,
+        other: &CountTable,
+        minutes: &Range<u64>,
+        name: &mut impl FnMut(NameId) -> NameId,
+    ) {
         self.add_table(other, minutes, name);
         self.limit(MERGED_ROUTES, WRITTEN_ROUTES);
     }
 
-    fn add_table(&mut self, other: &CountTable, minutes: &Range<u64>, name: &mut impl FnMut(NameId) -> NameId) {
+    fn add_table(
+        &mut self,
+        other: &CountTable,
+        minutes: &Range<u64>,
+        name: &mut impl FnMut(NameId) -> NameId,
+    ) {
         self.folded = self.folded.saturating_add(other.folded);
         for (id, route, row) in other.entries().filter(|(id, ..)| minutes.contains(&id.minute.into())) {
             self.row(id.minute, id.place.renamed(name), &route.renamed(name)).merge(row);
@@ -166,11 +176,16 @@ impl CountTable {
         }
         let routes = Vec::from_iter(self.routes.iter().map(|route| route.renamed(name)));
         let rows = self.rows.iter().filter(|(_, row)| row.connections.0 != 0);
-        let rows = Vec::from_iter(rows.map(|&(id, row)| (RowId { place: id.place.renamed(name), ..id }, row)));
+        let rows =
+            Vec::from_iter(rows.map(|&(id, row)| (RowId { place: id.place.renamed(name), ..id }, row)));
         append(&CountTable { routes, rows, folded: self.folded, ..CountTable::default() }, Vec::new())
     }
 
-    pub(super) fn add_encoded(&mut self, bytes: &[u8], name: &mut impl FnMut(NameId) -> NameId) -> postcard::Result<()> {
+    pub(super) fn add_encoded(
+        &mut self,
+        bytes: &[u8],
+        name: &mut impl FnMut(NameId) -> NameId,
+    ) -> postcard::Result<()> {
         if !bytes.is_empty() {
             let other: CountTable = postcard::from_bytes(bytes)?;
             if other.rows.iter().any(|(id, _)| id.route as usize >= other.routes.len()) {
@@ -228,7 +243,8 @@ impl CountTable {
         let bar = bar(self.entries().map(rank).collect(), leaders);
         let (leading, others): (Vec<_>, Vec<_>) = self.entries().partition(|&entry| rank(entry) > bar);
         let kept = foldhash::HashSet::from_iter(leading.iter().map(|(id, ..)| (id.minute, id.place)));
-        let (mut table, mut lost, mut most) = (CountTable::default(), foldhash::HashMap::<_, u64>::default(), 0);
+        let (mut table, mut lost, mut most) =
+            (CountTable::default(), foldhash::HashMap::<_, u64>::default(), 0);
         for (id, route, row) in others {
             let place = if kept.contains(&(id.minute, id.place)) { id.place } else { RoutePlace::Folded };
             if place != id.place {
@@ -241,7 +257,8 @@ impl CountTable {
             table.row(id.minute, place, &route.blank(Sight::Folded)).connections.merge(&row.connections);
         }
         for (id, route, row) in leading {
-            *table.row(id.minute, id.place, route) = RouteRow { survived: row.survived.saturating_add(most), ..*row };
+            *table.row(id.minute, id.place, route) =
+                RouteRow { survived: row.survived.saturating_add(most), ..*row };
         }
         CountTable { folded: self.folded.saturating_add(most), ..table }
     }

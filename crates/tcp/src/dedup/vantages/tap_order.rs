@@ -12,7 +12,9 @@ impl Connection {
     /// contradict, and no link to a sprayed branch.
     #[inline]
     pub fn tap_order(&self, sender: Side, taps: &[TapId]) -> TapOrder {
-        let Ok((sender, peer)) = self.full().map(|full| full.pair(sender)) else { return TapOrder::default() };
+        let Ok((sender, peer)) = self.full().map(|full| full.pair(sender)) else {
+            return TapOrder::default();
+        };
         let Some(vantages) = sender.vantages.as_deref() else { return TapOrder::default() };
         let peer = peer.vantages.as_deref();
         let hops = vantages.hops(peer);
