@@ -45,7 +45,8 @@ impl ReportTable {
             NOTED_COLUMNS.contains(&name)
                 || (name == SAMPLED_COLUMN
                     && !self.rows.iter().any(|row| matches!(row[at], Value::Decimal(..100.0))))
-                || (NAT_COLUMNS.contains(&name) && self.rows.iter().all(|row| row[at] == Value::Null))
+                || ((NAT_COLUMNS.contains(&name) || name == "leg")
+                    && self.rows.iter().all(|row| row[at] == Value::Null))
                 || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
         };
         let shown = Vec::from_iter(

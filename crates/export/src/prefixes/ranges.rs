@@ -55,11 +55,12 @@ impl AddressMap {
         let address = address.to_canonical();
         let (ranges, own) = (if address.is_ipv4() { &self.v4 } else { &self.v6 }, number(address));
         let at = ranges.position(own).filter(|&at| ranges.values[at].is_some())?;
-        // It must leave out the address before the range, and the one after it.
-        let outside = ranges.starts[at].checked_sub(1).into_iter().chain(ranges.starts.get(at + 1).copied());
+        // It must leave out the address before the range, and the one after it. An IPv4 block's end lies between two.
+        let spare_bits = if address.is_ipv4() { u128::MAX >> u32::BITS } else { 0 };
+        let after = ranges.starts.get(at + 1).and_then(|start| start.checked_add(spare_bits));
+        let outside = ranges.starts[at].checked_sub(1).into_iter().chain(after);
         let length = outside.map(|other| (own ^ other).leading_zeros() as u8 + 1).max().unwrap_or(0);
-        let whole = IpNet::from(address);
-        Some(IpNet::new_assert(address, length.min(whole.max_prefix_len())).trunc())
+        Some(IpNet::new_assert(address, length).trunc())
     }
 
     /// All that the addresses of these prefixes map to.
@@ -153,5 +154,27 @@ impl Ranges {
             self.starts.push(number(closed.block.last) + 1);
             self.values.push(enclosing.last().map(|entry| entry.value));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_has_its_own_prefix_or_the_largest_part_that_spares_smaller_ones() {
+        let nested =
+            "0.0.0.0/0 10.0.0.0/8 10.0.0.0/25 10.0.0.128/25 10.0.1.1/32 255.255.255.255/32 2001:db8::/32";
+        let prefixes = Vec::from_iter(nested.split(' ').map(|text| text.parse::<IpNet>().unwrap()));
+        let map = AddressMap::of_prefixes(prefixes.iter().map(|prefix| (prefix, 1)));
+        let parts =
+            ["10.0.1.0/32", "10.0.1.2/31", "10.128.0.0/9", "11.0.0.0/8", "0.0.0.0/5", "255.255.255.254/32"];
+        for expected in prefixes[2..].iter().copied().chain(parts.map(|text| text.parse().unwrap())) {
+            assert_eq!(
+                [expected.network(), expected.broadcast()].map(|end| map.prefix_of(end)),
+                [Some(expected); 2]
+            );
+        }
+        assert_eq!(map.prefix_of("::1".parse().unwrap()), None);
     }
 }

@@ -15,6 +15,7 @@ pub use crosstap_export::summary::RouteScope;
 use crosstap_export::summary::Summary;
 use crosstap_sink::Sink;
 
+pub(crate) use self::places::of_summary;
 pub use self::places::{PlaceRoutes, Route};
 use self::read::{Period, Reading};
 use self::rows::Entry;
@@ -46,7 +47,7 @@ pub async fn of_period(
     scope: RouteScope,
 ) -> Result<PeriodRoutes, ReportError> {
     let mut places = Vec::new();
-    let take = |period: &Period| places = places::of_summary(&period.sums, scope, &period.missing);
+    let take = |period: &Period| places = of_summary(&period.sums, scope, &period.missing);
     let Reading { notes, problems } = read::read(sink, minutes, (scope, None), take).await?;
     Ok(PeriodRoutes { places, notes, problems })
 }
@@ -130,7 +131,7 @@ impl RouteRows<'_> {
         }
         self.most_unlisted =
             self.most_unlisted.max(period.sums.tables.routes.table(self.scope).most_unlisted());
-        let mut places = places::of_summary(&period.sums, self.scope, &period.missing);
+        let mut places = of_summary(&period.sums, self.scope, &period.missing);
         let named =
             self.query.group.clone().map(Value::Text).or(self.query.asn.map(|asn| Value::Number(asn.into())));
         places.retain(|place| named.as_ref().is_none_or(|named| *named == place.place));

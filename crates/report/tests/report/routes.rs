@@ -21,7 +21,7 @@ use serde_json::Value;
 use crate::fixture::{Fixture, options};
 use crate::joined::joined_rows;
 
-const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+pub const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 const TAPS: TapId = 6;
 
 /// What the taps see of a profile.
@@ -38,7 +38,7 @@ fn generated(profile: &str) -> Vec<(TapId, Packet)> {
 }
 
 /// The sink of one shard that gets the `sightings`, but for those in the `gap`.
-async fn analysed(sightings: &[(TapId, Packet)], gap: Option<(TapId, Range<CaptureTime>)>) -> Fixture {
+pub async fn analysed(sightings: &[(TapId, Packet)], gap: Option<(TapId, Range<CaptureTime>)>) -> Fixture {
     let mut fixture = Fixture::empty();
     let names = (0..TAPS).map(|tap| (format!("t{tap}"), format!("s{}", tap / 2)));
     fixture.labels = Arc::new(Labels::new(names.collect(), PrefixGroups::parse("0.0.0.0/1 low").unwrap()));
@@ -112,7 +112,7 @@ async fn the_report_has_the_paths_of_the_joined_records_in_the_minutes_in_which_
 }
 
 /// Connections at tap 0 with a request and its answer each 15 s, or each 5 minutes. One in two has its answers move to tap 1.
-fn rerouted_after(minutes: u64) -> Vec<(TapId, Packet)> {
+pub fn rerouted_after(minutes: u64) -> Vec<(TapId, Packet)> {
     use crosstap_packet::{Flags, FlowKey, Segment, Side};
     let mut sightings = Vec::new();
     for number in 0..12u32 {

@@ -4,6 +4,7 @@
 //! `SEEDS` sets the number of seeds, and `CROSSTAP_PROGRAM` another build to ask.
 
 mod reports;
+mod routes;
 mod searches;
 mod traffic;
 mod truth;
@@ -67,6 +68,7 @@ fn reports_equal_the_records_with_and_without_digests() {
         assert!(
             all_notes.contains("only the leading servers") && all_notes.contains("only the leading prefixes")
         );
+        routes::check(&[&sink, &plain], &truth, &mut rng);
     }
 }
 
@@ -78,6 +80,7 @@ fn a_clusters_reports_equal_its_records() {
         assert!(!truth.sites.is_empty());
         let sink = rig.sink();
         each(Question::of_every_kind(&truth, &mut rng), |question| question.check(&sink, &truth));
+        routes::check(&[&sink], &truth, &mut rng);
     }
 }
 

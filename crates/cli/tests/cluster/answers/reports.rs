@@ -468,11 +468,11 @@ pub fn check_beside_a_gap(sink: &Path, sound: &Path, tap: &str) {
     }
 }
 
-fn unit(by: &str) -> Option<u64> {
+pub fn unit(by: &str) -> Option<u64> {
     UNITS.iter().find(|(name, _)| *name == by).map(|&(_, minutes)| minutes)
 }
 
-fn prefix_of(row: &Row, end: usize) -> IpNet {
+pub fn prefix_of(row: &Row, end: usize) -> IpNet {
     IpNet::new(row.addresses[end], if row.addresses[end].is_ipv4() { 24 } else { 48 }).unwrap().trunc()
 }
 
