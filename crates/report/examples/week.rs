@@ -53,7 +53,8 @@ async fn main() {
     }
     let others = [By::Hour, By::Day, By::Link, By::Server].map(|by| (ReportKind::Loss, Some(by)));
     let questions = ReportKind::value_variants().iter().map(|&kind| (kind, None)).chain(others);
-    for (kind, by) in questions.chain([(ReportKind::Handshakes, Some(By::Prefix))]) {
+    let by_prefix = [ReportKind::Handshakes, ReportKind::Routes].map(|kind| (kind, Some(By::Prefix)));
+    for (kind, by) in questions.chain(by_prefix) {
         for (range, from) in [("hour", end - 60), ("week", start)] {
             let time = TimeRange { from: Some(minute_start(from)), to: Some(minute_start(end)) };
             for _ in 0..3 {

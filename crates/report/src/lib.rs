@@ -26,7 +26,7 @@ mod prefix_list;
 mod query;
 mod report;
 mod revisions;
-pub mod routes;
+mod routes;
 mod store;
 mod table;
 pub mod text;

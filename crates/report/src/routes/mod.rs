@@ -7,19 +7,14 @@ mod rows;
 mod way;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
-use crosstap_export::Problem;
 use crosstap_export::layout::minute_start;
-pub use crosstap_export::summary::RouteScope;
-use crosstap_export::summary::Summary;
+use crosstap_export::summary::{RouteScope, Summary};
 use crosstap_sink::Sink;
 
-pub(crate) use self::places::of_summary;
-pub use self::places::{PlaceRoutes, Route};
-use self::read::{Period, Reading};
+pub use self::places::{PlaceRoutes, of_summary};
+use self::read::Period;
 use self::rows::Entry;
-pub use self::way::Way;
 use crate::measures::Cells;
 use crate::pauses::sampled_cell;
 use crate::query::BACKWARDS;
@@ -34,25 +29,7 @@ const OPEN: &str =
 const LEGS: &str =
     "A way that begins or ends at a [NAT] is one leg of its connections, so the shares add up to over 100.";
 
-/// The routes of some minutes. A NAT's legs are not joined, so that two periods compare.
-pub struct PeriodRoutes {
-    pub places: Vec<PlaceRoutes>,
-    pub notes: Vec<String>,
-    pub problems: Vec<Problem>,
-}
-
-pub async fn of_period(
-    sink: &Sink,
-    minutes: Range<u64>,
-    scope: RouteScope,
-) -> Result<PeriodRoutes, ReportError> {
-    let mut places = Vec::new();
-    let take = |period: &Period| places = of_summary(&period.sums, scope, &period.missing);
-    let Reading { notes, problems } = read::read(sink, minutes, (scope, None), take).await?;
-    Ok(PeriodRoutes { places, notes, problems })
-}
-
-pub(crate) async fn report(sink: &Sink, query: &Query) -> Result<ReportTable, ReportError> {
+pub async fn report(sink: &Sink, query: &Query) -> Result<ReportTable, ReportError> {
     let (by, scope) = plan(query)?;
     query.check_names(sink).await?;
     let mut table =

@@ -69,7 +69,7 @@ impl Route {
 type Family = (Option<RouteLeg>, [Vec<String>; 2]);
 
 /// `missing` are the taps that were missing in the time of the `summary`, whose routes are dated.
-pub(crate) fn of_summary(summary: &Summary, scope: RouteScope, missing: &MissingTaps) -> Vec<PlaceRoutes> {
+pub fn of_summary(summary: &Summary, scope: RouteScope, missing: &MissingTaps) -> Vec<PlaceRoutes> {
     let mut places = BTreeMap::<RoutePlace, Vec<RouteCount>>::new();
     summary.tables.routes.table(scope).rows().for_each(|row| places.entry(row.place).or_default().push(row));
     let missing = BTreeSet::from_iter(missing.names_and_sites().map(|(tap, _)| tap));

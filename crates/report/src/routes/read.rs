@@ -4,11 +4,10 @@ use std::ops::Range;
 
 use crosstap_export::Problem;
 use crosstap_export::layout::{SUMMARIES, minute_folder, minute_start, minutes_text};
-use crosstap_export::summary::{Merge, Pauses, SampledShare, Scope, Summary, Wanted};
+use crosstap_export::summary::{Merge, Pauses, RouteScope, SampledShare, Scope, Summary, Wanted};
 use crosstap_sink::{Expired, FileKind, Sink, removal_note, stretches};
 use futures::{TryFutureExt, TryStreamExt};
 
-use super::RouteScope;
 use crate::late::LateMinutes;
 use crate::load::{self, Amendments, SMALLEST};
 use crate::missing::MissingTaps;
