@@ -1,23 +1,40 @@
 //! Arguments that several commands take.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use crosstap_config::{Config, ConfigError, DEFAULT_SITE, FILE_NAME, TapEntry};
 use crosstap_local::Launch;
+
+const CONFIG_VARIABLE: &str = "CROSSTAP_CONFIG";
 
 #[derive(clap::Args)]
 pub struct ConfigFile {
     /// The cluster's configuration file, with this node's, tap's or administrator's credentials beside it
     #[arg(id = "config", long = "config", global = true, value_name = "FILE")]
-    #[arg(env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
+    #[arg(env = CONFIG_VARIABLE, default_value = FILE_NAME)]
     pub path: PathBuf,
 }
 
 impl ConfigFile {
     pub fn load(&self) -> Result<Config, ConfigError> {
         Config::load(&self.path)
+    }
+}
+
+/// The configuration that `--config` names, or else the one that [`ConfigFile`] would take.
+pub fn named_or_usual_config(named: Option<&Path>) -> Result<Config, ConfigError> {
+    let usual = std::env::var_os(CONFIG_VARIABLE).map_or_else(|| FILE_NAME.into(), PathBuf::from);
+    Config::load(named.unwrap_or(&usual))
+}
+
+/// The sink that the command line names, or else the configuration's.
+pub fn sink_address(sink: Option<&str>, config: Option<&Path>) -> anyhow::Result<String> {
+    match sink {
+        Some(sink) => Ok(sink.into()),
+        None => Ok(named_or_usual_config(config).context("name a sink, or a cluster that has one")?.sink),
     }
 }
 

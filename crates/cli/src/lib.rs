@@ -11,6 +11,7 @@ mod declare_taps;
 mod generator;
 mod listing;
 mod log;
+mod membership;
 mod output;
 mod process;
 mod pseudonyms;

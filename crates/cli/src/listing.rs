@@ -7,9 +7,10 @@ use crosstap_config::Config;
 use crosstap_evidence::Connection;
 use crosstap_export::Labels;
 use crosstap_record::Record;
-use crosstap_report::text::{RecordPrinter, TextFormat, Value};
+use crosstap_report::text::{ColumnChoice, RecordPrinter, TextFormat, Value};
 use crosstap_report::{Explanation, JoinedConnection, Translation, community_id};
 
+use crate::membership::Membership;
 use crate::output;
 use crate::verdicts::Verdicts;
 
@@ -29,8 +30,10 @@ pub struct ListingArgs {
     /// How records are printed; a table shows the main columns only
     #[arg(long, default_value = "table")]
     format: TextFormat,
+    #[command(flatten)]
+    choice: ColumnChoice,
     /// Tell each connection in plain words. With --config, begin with what the packets that taps keep show
-    #[arg(long, conflicts_with_all = ["format", "community_id"])]
+    #[arg(long, conflicts_with_all = ["format", "community_id", "columns", "ms"])]
     explain: bool,
 }
 
@@ -58,15 +61,19 @@ impl ListingArgs {
             BufWriter::with_capacity(PIPE_BYTES, io::stdout().lock()),
             self.format,
             &extra,
+            &self.choice,
         )?;
         printer.are_held = is_held;
-        printer.hide_if_empty(&Translation::COLUMNS);
+        if self.choice.columns.is_empty() {
+            printer.hide_if_empty(&Translation::COLUMNS);
+        }
         printer.fit(output::screen_width());
         Ok(ListingPrinter {
             listing: self,
             printer: (!self.explain).then_some(printer),
             is_held,
             verdicts: None,
+            membership: None,
             printed: 0,
             outcome: Ok(()),
         })
@@ -79,6 +86,7 @@ pub struct ListingPrinter<'a> {
     printer: Option<RecordPrinter<BufWriter<StdoutLock<'static>>>>,
     is_held: bool,
     verdicts: Option<Verdicts>,
+    membership: Option<Membership>,
     printed: usize,
     outcome: io::Result<()>,
 }
@@ -87,6 +95,16 @@ impl ListingPrinter<'_> {
     /// Begins each explanation with a verdict, if this cluster's taps keep the packets.
     pub fn with_verdicts(self, cluster: Option<&Config>) -> Self {
         ListingPrinter { verdicts: cluster.and_then(Verdicts::new), ..self }
+    }
+
+    /// Passes over the connections that `membership` does not hold.
+    pub fn narrowed_to(self, membership: Option<Membership>) -> Self {
+        ListingPrinter { membership, ..self }
+    }
+
+    /// How many rows it may have to be offered to reach its limit.
+    pub fn rows_needed(&self) -> usize {
+        if self.membership.is_some() { usize::MAX } else { self.listing.limit() }
     }
 
     /// Breaks once the limit is reached, or printing has failed.
@@ -104,6 +122,10 @@ impl ListingPrinter<'_> {
         labels: &Labels,
         joined: Option<&JoinedConnection>,
     ) -> ControlFlow<()> {
+        let legs = || joined.map_or_else(|| vec![[record.client, record.server]], |own| own.keys().collect());
+        if self.membership.as_ref().is_some_and(|membership| !membership.holds(&legs())) {
+            return ControlFlow::Continue(());
+        }
         let pieces = joined.map(|joined| Value::Number(joined.pieces as i64));
         let id = self.listing.community_id.then(|| Value::Text(community_id(record.client, record.server)));
         let nat = joined.and_then(|joined| joined.nat.as_ref());

@@ -68,7 +68,7 @@ function noteCards() {
   const [links, taps, shards, others] = ["Link", "Tap", "Shard", undefined].map((wanted) => [...notes].filter((note) => topic(note) === wanted));
   const dead = card("Dead links", "", links.map((note) => html("div", { class: "bad" }, note)));
   const open = card("What this view leaves open", "",
-    [...shards, ...taps].map((note) => html("div", { class: "warn" }, note)), html("div", { class: "note" }, others.sort().join(" ")));
+    [...shards, ...taps].map((note) => html("div", { class: "warn" }, note)), others.sort().map((note) => html("div", { class: "note" }, note)));
   return [...(links.length ? [dead] : []), ...(shards.length + taps.length + others.length ? [open] : [])];
 }
 

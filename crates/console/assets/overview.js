@@ -7,6 +7,7 @@ import { PAIRS_MAPPED, heatmap, pairLink } from "./heatmap.js";
 import { linkAnchor, lossRate } from "./links.js";
 import { Refusal, changed, linkTo, notes, problems, report, state } from "./query.js";
 import { LOSSY, ROWS_LISTED, askRankings, rankingCards } from "./rankings.js";
+import { isAboutStart, startLine, startOf } from "./start.js";
 
 const GROUPS_LISTED = 8;
 
@@ -40,6 +41,7 @@ export async function overview(asked) {
   // version 4 refuse that. Any other refusal comes again below.
   const established = await askOfAll("asymmetry", "total", null, { established: "" })
     .then(() => "", (error) => (error instanceof Refusal ? null : Promise.reject(error)));
+  const start = await startOf(sink);
   const leading = (kind) => (kind === "handshakes" ? {} : { established });
   const ask = (kind, by, limit) => askOfAll(kind, by, limit, leading(kind));
   const compare = state().compare || null;
@@ -55,12 +57,13 @@ export async function overview(asked) {
     ask("loss", unitOf(time)),
     ask("rtt", unitOf(time)),
     ask("handshakes", unitOf(time)),
-    ...["asymmetry", "loss", "rtt", "handshakes"].map((kind) => askOfAll(kind, "total", null, { ...leading(kind), compare })),
+    ...["asymmetry", "loss", "rtt", "handshakes"].map((kind) => askOfAll(kind, "total", null, { ...leading(kind), compare, ...start?.period })),
     ...["asymmetry", "loss"].map((kind) => askOfAll(kind, "total", null, { compare })),
   ]);
   if (established == null) notes.add("Loss, delay and asymmetry include failed handshakes here, since summaries before version 4 do not tell them apart.");
-  const only = [...onlyTap(tap), ...onlyPlace(site, group, asn)];
-  const absent = new Set(gaps.map((gap) => gap.tap));
+  if (start) [...notes].filter(isAboutStart).forEach((note) => notes.delete(note));
+  const only = [...onlyTap(tap), ...onlyPlace(site, group, asn), ...(start ? [startLine(start)] : [])];
+  const absent = new Set(start ? [] : gaps.map((gap) => gap.tap));
   // An empty list speaks only for the taps that were there, and for the traffic that was used.
   const lacksTraffic = problems.size || [...notes].some((note) => /^(Some traffic|The summaries) of|^Shard|have expired/.test(note));
   const isWhole = !lacksTraffic && !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
@@ -80,7 +83,7 @@ export async function overview(asked) {
     card("Handshakes", "Every attempt to connect. A flood raises the attempts, and an outage lowers the established ones. The latest point is too low until its time is over.",
       chart(handshakesOverTime, handshakeSeries, compact, (range) => linkTo("connections", { ...range, tap }))),
   ];
-  const top = [...only, tiles({ paths, loss, handshakes }, { routes, resent, rtt }, established == null ? "" : " established")];
+  const top = [...only, tiles({ paths, loss, handshakes }, { routes, resent, rtt }, established == null ? "" : " established", start)];
   const linkOfPair = (pair) => pairLink(pair, established == null ? null : "on");
   if (!hasRoutes) return [...top, html("div", { class: "columns" }, charts, group && percentileCard(rtt))];
   return [
@@ -98,7 +101,7 @@ export async function overview(asked) {
 }
 
 // The first totals are of all connections. The second are of those that `which` names, and absent if there are none.
-function tiles({ paths, loss, handshakes }, { routes = {}, resent = {}, rtt = {} }, which) {
+function tiles({ paths, loss, handshakes = {} }, { routes = {}, resent = {}, rtt = {} }, which, start) {
   const also = (count, text) => (count ? `; ${compact(count)} ${text}` : "");
   const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = routes;
   const asymmetricNote = percent(least) === percent(most) ? `of ${compact(routes.symmetric + routes.asymmetric + routes.one_way || 0)}${which || " answered"}`
@@ -107,7 +110,10 @@ function tiles({ paths, loss, handshakes }, { routes = {}, resent = {}, rtt = {}
     : share(loss.left_out_packets, loss.left_out_packets + loss.packets);
   const leftOutNote = loss.left_out_packets == null ? "of connections" : `of packets, and ${compact(paths.partial)} connections`;
   const earlier = (row, column, format) => (state().compare ? html("div", {}, `${state().compare} earlier: ${format(row[`earlier_${column}`])}`) : null);
+  const isTooSoon = (value) => start && !start.period && value == null;
+  const awaited = (title) => tile(title, "–", "too soon after the start");
   const rate = (title, row, column, format, note) => {
+    if (isTooSoon(row[column])) return awaited(title);
     const isUnknown = row[column] == null && leftOut > 0;
     return tile(title, isUnknown ? "Unknown" : format(row[column]), [note, earlier(row, column, format)], isUnknown && "warn");
   };
@@ -115,14 +121,14 @@ function tiles({ paths, loss, handshakes }, { routes = {}, resent = {}, rtt = {}
     tile("Connections", compact(paths.connections), [`${bytes(paths.bytes)} of payload`, earlier(paths, "connections", compact)]),
     rate("Established", handshakes, "established_pct", percent,
       `of ${compact(handshakes.attempts)} attempts${also(handshakes.undetermined, "undetermined")}`),
-    tile("Asymmetric", asymmetric == null && least !== most ? "Unknown" : percent(asymmetric),
+    isTooSoon(asymmetric) ? awaited("Asymmetric") : tile("Asymmetric", asymmetric == null && least !== most ? "Unknown" : percent(asymmetric),
       [asymmetricNote, earlier(routes, "asymmetric_pct", percent)], asymmetric == null && "warn"),
     rate("Retransmitted", resent, "retransmitted_pct", percent,
       `of ${compact(resent.packets ?? 0)}${which} packets${also(loss.handshake_retries, "handshake retries apart")}`),
     rate("Round trip", rtt, "rtt_mean_us", millis, `base ${millis(rtt.rtt_base_us)}`),
     tile("Left out", percent(leftOut),
       leftOut ? html("a", { href: linkTo("connections", { tap: state().tap, "partial-scope": "own_taps" }) }, leftOutNote) : leftOutNote,
-      leftOut ? "warn" : "good"));
+      !leftOut ? "good" : start && !(start.period && resent.left_out_packets) ? null : "warn"));
 }
 
 function worstPairs(pairs, linkOfPair, empty) {

@@ -19,7 +19,7 @@ use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
     Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, ReportKind,
-    ReportTable, TimeRange, Translation, Verdict, community_id, find_connections, find_records,
+    ReportTable, TimeRange, Translation, Verdict, community_id, find_connections, find_records, first_minute,
     latest_minute, pause_notes, port_of, reached, report_with_open,
 };
 use crosstap_sink::{Sink, SinkError, WalkOrder};
@@ -97,6 +97,7 @@ async fn describe_sink(
     let span = |minutes: Range<u64>| json!({ "from": text(minute_start(minutes.start)), "to": text(minute_start(minutes.end)) });
     Ok(Json(json!({
         "address": api.sink.address(),
+        "first_minute": first_minute(&sink).await?.map(text),
         "latest_minute": latest.map(text),
         "period": minutes.map(span),
         "pin": finished.map(span),

@@ -6,7 +6,7 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const ASSETS: [(&str, &str, &str); 15] = [
+const ASSETS: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
@@ -22,10 +22,11 @@ const ASSETS: [(&str, &str, &str); 15] = [
     ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
     ("/rankings.js", SCRIPT, include_str!("../assets/rankings.js")),
     ("/query.js", SCRIPT, include_str!("../assets/query.js")),
+    ("/start.js", SCRIPT, include_str!("../assets/start.js")),
 ];
 
 pub fn routes() -> Router {
-    ASSETS.into_iter().fold(Router::new(), |router, (path, content_type, body)| {
+    ASSETS.iter().fold(Router::new(), |router, &(path, content_type, body)| {
         router.route(path, get(move || async move { ([(CONTENT_TYPE, content_type)], body) }))
     })
 }

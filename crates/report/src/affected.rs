@@ -188,10 +188,18 @@ impl Ranking<'_> {
         });
     }
 
+    fn is_of_servers(&self) -> bool {
+        matches!(self.by, By::Server | By::ServerPrefix)
+    }
+
+    fn is_of_prefixes(&self) -> bool {
+        matches!(self.by, By::ServerPrefix | By::ClientPrefix)
+    }
+
     fn is_ranked_by_pool(&self, record: &Record) -> bool {
         record
             .nat
-            .is_some_and(|own| own.leg == Leg::Outside && (own.end == End::Server) == (self.by == By::Server))
+            .is_some_and(|own| own.leg == Leg::Outside && (own.end == End::Server) == self.is_of_servers())
     }
 
     /// What it lost, and the packets of the directions that did.
@@ -212,10 +220,10 @@ impl Ranking<'_> {
     ) {
         let key = ranked.map(|ranked| {
             let address =
-                if self.by == By::Server { ranked.server } else { ranked.client }.ip().to_canonical();
-            match self.by {
-                By::Prefix => IpNet::new_assert(address, PREFIX_BITS[usize::from(address.is_ipv6())]).trunc(),
-                _ => IpNet::from(address),
+                if self.is_of_servers() { ranked.server } else { ranked.client }.ip().to_canonical();
+            match self.is_of_prefixes() {
+                true => IpNet::new_assert(address, PREFIX_BITS[usize::from(address.is_ipv6())]).trunc(),
+                false => IpNet::from(address),
             }
         });
         let row = self.rows.entry(key).or_default();
@@ -231,6 +239,7 @@ impl Ranking<'_> {
     }
 
     fn into_table(self, limit: usize, open: &StillOpen, problems: Vec<Problem>) -> ReportTable {
+        let is_of_prefixes = self.is_of_prefixes();
         let mut rows = Vec::from_iter(self.rows.into_iter().filter(|(_, row)| row.lost > 0));
         let mut notes = [vec![NOTE.into()], open.doubts.clone()].concat();
         notes.extend(rows.iter().any(|(key, _)| key.is_none()).then(|| UNKNOWN_SUBSCRIBERS.into()));
@@ -241,7 +250,7 @@ impl Ranking<'_> {
             )
         }));
         rows.sort_unstable_by_key(|(key, row)| (Reverse(row.lost), *key));
-        let text = |key: IpNet| if self.by == By::Prefix { key.to_string() } else { key.addr().to_string() };
+        let text = |key: IpNet| if is_of_prefixes { key.to_string() } else { key.addr().to_string() };
         let row = |(key, row): (Option<IpNet>, AddressLoss)| {
             vec![
                 key.map(text).map_or(Value::Null, Value::Text),
@@ -254,8 +263,8 @@ impl Ranking<'_> {
             ]
         };
         let key = match self.by {
+            _ if is_of_prefixes => "prefix",
             By::Server => "server",
-            By::Prefix => "prefix",
             _ => "client",
         };
         ReportTable {

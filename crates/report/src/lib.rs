@@ -46,7 +46,7 @@ pub use explain::Explanation;
 pub use joined::{
     JoinLimits, JoinedConnection, OpenPieces, Translation, Unpaired, find_connections, relabel,
 };
-pub use load::{latest_minute, reached};
+pub use load::{first_minute, latest_minute, reached};
 pub use lookup::{FoundRecords, RecordFilter, find_records};
 pub use nats::undeclared_note;
 pub use pauses::pause_notes;

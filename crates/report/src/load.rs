@@ -138,6 +138,11 @@ pub async fn latest_minute(sink: &Sink) -> Result<Option<CaptureTime>, SinkError
     sink.top().await.map(|_| None)
 }
 
+/// The start of the oldest minute with a summary.
+pub async fn first_minute(sink: &Sink) -> Result<Option<CaptureTime>, SinkError> {
+    Ok(std::pin::pin!(minutes_with_files(sink, 0..u64::MAX)).try_next().await?.map(minute_start))
+}
+
 /// The time up to which the sink has data, given the start of its latest minute. That is the time of the leader's latest
 /// sample, or without one the minute's end.
 pub async fn reached(sink: &Sink, latest: CaptureTime) -> Result<CaptureTime, SinkError> {

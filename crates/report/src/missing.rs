@@ -10,6 +10,7 @@ use crosstap_export::summary::{Absence, NO_NAME, NameId, Summary};
 use crosstap_timing::{CaptureTime, DEFAULT_COMMIT_INTERVAL, MINUTE, Micros, SECOND};
 
 use crate::Query;
+use crate::explain::listed;
 use crate::measures::Cells;
 use crate::text::Value;
 
@@ -251,11 +252,11 @@ impl MissingTaps {
         row("", None, false, false, (AbsenceKind::Gap, Range::default()))
     }
 
-    /// A sentence for each missing tap, and then one for each retired one if `with_retired`.
+    /// Sentences on the missing taps, and then on the retired ones if `with_retired`. Taps with the same times share one.
     pub fn notes(&self, with_retired: bool) -> Vec<String> {
         let mut taps = self.spells(&[AbsenceKind::Gap, AbsenceKind::Untimed]);
         taps.extend(self.spells(if with_retired { &[AbsenceKind::Retired] } else { &[] }));
-        let note = |(name, spells): &(&str, Vec<AbsenceSpell>)| {
+        let when = |(name, spells): &(&str, Vec<AbsenceSpell>)| {
             let phrase = |spell @ (cause, times): &AbsenceSpell| {
                 let [from, to] = [times.start, times.end].map(|instant| time(instant).for_table());
                 let from = if self.may_be_older(name, spell) { format!("{from} or earlier") } else { from };
@@ -273,9 +274,20 @@ impl MissingTaps {
                 0 => String::new(),
                 count => format!(", and {count} more times before"),
             };
-            format!("Tap {name} was {}{earlier}.", latest.join(", "))
+            format!("{}{earlier}", latest.join(", "))
         };
-        let mut notes: Vec<_> = taps.iter().take(TAPS_NAMED).map(note).collect();
+        let mut alike: Vec<(String, Vec<&str>)> = Vec::new();
+        for tap in taps.iter().take(TAPS_NAMED) {
+            let times = when(tap);
+            match alike.iter_mut().find(|(others, _)| *others == times) {
+                Some((_, names)) => names.push(tap.0),
+                None => alike.push((times, vec![tap.0])),
+            }
+        }
+        let mut notes = Vec::from_iter(alike.iter().map(|(times, names)| match names[..] {
+            [name] => format!("Tap {name} was {times}."),
+            _ => format!("Taps {} were {times}.", listed(names)),
+        }));
         if taps.len() > TAPS_NAMED {
             notes.push(format!("`crosstap report gaps` lists {} more.", taps.len() - TAPS_NAMED));
         }

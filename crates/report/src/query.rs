@@ -63,6 +63,10 @@ pub enum By {
     Client,
     /// The servers' prefixes with the most failed handshakes, or with their routes. With --link, the clients' /24 and /48 that lost the most on it
     Prefix,
+    /// As prefix, but always the servers'
+    ServerPrefix,
+    /// As prefix, but always the clients'
+    ClientPrefix,
 }
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -104,7 +108,11 @@ pub struct Query {
 impl Query {
     /// Whether the query asks who lost segments on a link, which only the records tell.
     pub(crate) fn ranks_addresses(&self) -> bool {
-        self.link.is_some() && matches!(self.by, Some(By::Client | By::Server | By::Prefix))
+        self.link.is_some()
+            && matches!(
+                self.by,
+                Some(By::Client | By::Server | By::Prefix | By::ServerPrefix | By::ClientPrefix)
+            )
     }
 
     /// Whether the query is narrowed to a prefix group or an autonomous system.
@@ -123,6 +131,13 @@ impl Query {
             ReportKind::Asymmetry => By::Pair,
             _ => By::Tap,
         });
+        let by = match (by, &self.link) {
+            (By::ServerPrefix, None) => By::Prefix,
+            (By::Prefix, Some(_)) => By::ClientPrefix,
+            _ => by,
+        };
+        let is_of_clients = matches!(by, By::Client | By::ClientPrefix);
+        let is_of_places = matches!(by, By::Tap | By::Pair | By::Site | By::Group | By::Asn);
         let is_narrowed = self.tap.is_some() || self.site.is_some() || self.names_addresses();
         if self.time.is_backwards() {
             return refuse(BACKWARDS);
@@ -132,15 +147,19 @@ impl Query {
             return refuse(
                 "this report has its rows by tap, so it takes none of --by, --group, --asn and --link",
             );
+        } else if kind == ReportKind::Asymmetry && (is_of_clients || matches!(by, By::Server | By::Prefix)) {
+            return refuse(
+                "asymmetry has no rows by address; `report routes --by prefix` has the routes of the servers' prefixes",
+            );
         } else if (by == By::Link || self.link.is_some()) && !(kind.has_loss() || kind == ReportKind::Rtt) {
             return refuse("besides the links report, only the loss and rtt reports know links");
         } else if self.link.is_some() && is_narrowed {
             return refuse(
                 "one link cannot be narrowed to a tap, a site, a group or an autonomous system; leave out either the link or those",
             );
-        } else if self.link.is_some() && matches!(by, By::Tap | By::Pair | By::Site | By::Group | By::Asn) {
+        } else if self.link.is_some() && is_of_places {
             return refuse(
-                "--link goes with --by link, total, minute, hour, day, week, client, server or prefix",
+                "--link goes with --by link, total, minute, hour, day, week, client, server, client-prefix or server-prefix",
             );
         } else if self.ranks_addresses() && kind == ReportKind::Rtt {
             return refuse(
@@ -148,16 +167,21 @@ impl Query {
             );
         } else if (self.ranks_addresses() || kind == ReportKind::Gaps) && self.compare.is_some() {
             return refuse("gaps and a link's addresses cannot be compared with an earlier period");
+        } else if kind == ReportKind::Rtt && (is_of_clients || by == By::Prefix) {
+            return refuse("of addresses, the rtt report has only rows --by server, asn or group");
+        } else if kind == ReportKind::Handshakes && is_of_clients {
+            return refuse(
+                "of addresses, the handshakes report has only rows --by server, server-prefix, asn or group",
+            );
+        } else if kind == ReportKind::Links && is_of_places {
+            return refuse("the links report has rows by link; the loss and rtt reports have these");
         } else if self.link.is_none()
-            && (by == By::Client
-                || by == By::Prefix && kind != ReportKind::Handshakes
-                || kind == ReportKind::Links && by != By::Link)
+            && kind.has_loss()
+            && (is_of_clients || by == By::Prefix || kind == ReportKind::Links && by != By::Link)
         {
             return refuse("these rows are of one link, so name it with --link");
         } else if by == By::Link && self.names_addresses() {
             return refuse("links are not counted by prefix group or autonomous system; leave that out");
-        } else if by == By::Server && kind == ReportKind::Asymmetry {
-            return refuse("only the loss, rtt and handshakes reports have rows by server");
         } else if matches!(by, By::Server | By::Prefix) && is_narrowed {
             return refuse("summaries do not split servers by tap, site or group; ask the records instead");
         }
@@ -165,7 +189,12 @@ impl Query {
         let addresses = self.group.as_ref().map(|_| Scope::Group).or(self.asn.map(|_| Scope::System));
         let scope = match (rows, self.tap.is_some(), self.site.is_some(), addresses) {
             (By::Total, false, false, _) => addresses.unwrap_or(Scope::Total),
-            (By::Link | By::Server | By::Client | By::Prefix, _, _, None) => Scope::Total,
+            (
+                By::Link | By::Server | By::Client | By::Prefix | By::ServerPrefix | By::ClientPrefix,
+                _,
+                _,
+                None,
+            ) => Scope::Total,
             (By::Total, true, _, None) | (By::Tap, _, _, None) => Scope::Tap,
             (By::Total, false, true, None) | (By::Site, false, _, None) => Scope::Site,
             (By::Group, false, false, None | Some(Scope::Group)) => Scope::Group,

@@ -6,7 +6,7 @@ use crosstap_export::Problem;
 
 use crate::nats::NAT_COLUMNS;
 use crate::pauses::SAMPLED_COLUMN;
-use crate::text::{RowPrinter, TextFormat, Value};
+use crate::text::{ColumnChoice, RowPrinter, TextFormat, Value};
 
 /// The columns that say what a row stands for.
 const TIME_COLUMNS: [&str; 4] = ["minute", "hour", "day", "week"];
@@ -40,6 +40,17 @@ pub struct ReportTable {
 impl ReportTable {
     /// `width` is the screen's, if a table has to fit one. Only [`TextFormat::Table`] has the notes.
     pub fn print(&self, out: impl Write, format: TextFormat, width: Option<usize>) -> io::Result<()> {
+        self.print_chosen(out, format, width, &ColumnChoice::default())
+    }
+
+    /// Like [`ReportTable::print`], with the columns that were chosen.
+    pub fn print_chosen(
+        &self,
+        out: impl Write,
+        format: TextFormat,
+        width: Option<usize>,
+        choice: &ColumnChoice,
+    ) -> io::Result<()> {
         let is_noted = |at: usize| {
             let name = self.columns[at];
             NOTED_COLUMNS.contains(&name)
@@ -49,16 +60,12 @@ impl ReportTable {
                     && self.rows.iter().all(|row| row[at] == Value::Null))
                 || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
         };
-        let shown = Vec::from_iter(
-            (0..self.columns.len()).filter(|&at| format != TextFormat::Table || !is_noted(at)),
-        );
-        let columns: Vec<String> = shown.iter().map(|&at| self.columns[at].to_owned()).collect();
+        let shown = choice.project(&self.columns, |at| format != TextFormat::Table || !is_noted(at));
+        let shown = shown.map_err(io::Error::other)?;
         let mut out = io::BufWriter::new(out);
-        let mut printer = RowPrinter::new(&mut out, format, columns)?;
-        printer.fit(width, self.key_columns());
-        self.rows
-            .iter()
-            .try_for_each(|row| printer.print(&Vec::from_iter(shown.iter().map(|&at| row[at].clone()))))?;
+        let mut printer = RowPrinter::new(&mut out, format, shown.names.clone())?;
+        printer.fit(width, shown.names.iter().take_while(|name| is_key(name)).count());
+        self.rows.iter().try_for_each(|row| printer.print(&shown.of(row)))?;
         printer.finish()?;
         if format == TextFormat::Table && !self.notes.is_empty() {
             writeln!(out)?;
@@ -69,10 +76,7 @@ impl ReportTable {
 
     /// How many of the first columns say what a row stands for.
     pub(crate) fn key_columns(&self) -> usize {
-        self.columns
-            .iter()
-            .take_while(|name| TIME_COLUMNS.contains(name) || KEY_COLUMNS.contains(name))
-            .count()
+        self.columns.iter().take_while(|name| is_key(name)).count()
     }
 
     /// Each note begins a line with `prefix`. Its further lines stay as they are.
@@ -91,4 +95,8 @@ impl ReportTable {
         }
         Ok(())
     }
+}
+
+fn is_key(column: &str) -> bool {
+    TIME_COLUMNS.contains(&column) || KEY_COLUMNS.contains(&column)
 }

@@ -8,6 +8,7 @@ use crosstap_sink::Sink;
 
 use crate::arguments::ConfigFile;
 use crate::listing::{ListingArgs, RowKind};
+use crate::membership::MembershipArgs;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -16,6 +17,8 @@ pub struct Args {
     config: ConfigFile,
     #[command(flatten)]
     filter: RecordFilter,
+    #[command(flatten)]
+    membership: MembershipArgs,
     /// Changes nothing, since each connection is always one row; it is taken as `records` takes it
     #[arg(long)]
     joined: bool,
@@ -27,13 +30,14 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, limit) = (args.config.load()?, args.listing.limit());
     let sink = Sink::open_marked(&config.sink, None)?;
+    let membership = args.membership.load(|| Ok(config.clone()))?;
+    let rows = args.listing.start(RowKind { is_joined: true, is_held: true })?;
+    let mut rows = rows.with_verdicts(Some(&config)).narrowed_to(membership);
     let Survey { pieces, position, has_more, mut doubts } =
         Surveyor::new(AdminClient::reader(&config, Identity::Admin)?)
             .with_shards(ShardFinder::new(&config)?)
-            .ask(&args.filter, limit)
+            .ask(&args.filter, rows.rows_needed())
             .await?;
-    let mut rows =
-        args.listing.start(RowKind { is_joined: true, is_held: true })?.with_verdicts(Some(&config));
     if limit > 0 {
         doubts.extend(pieces.join(&sink, &args.filter, |found| rows.print_joined(found)).await);
     }

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::ensure;
 use crosstap_config::Config;
 use crosstap_connections::ShardFinder;
 use crosstap_export::{Labels, Problem};
@@ -12,8 +13,11 @@ use crosstap_record::Record;
 use crosstap_report::{JoinLimits, RecordFilter, RecordStore, find_connections, find_records, pause_notes};
 use crosstap_sink::{Sink, WalkOrder};
 use futures::{StreamExt, TryStreamExt};
+use ipnet::IpNet;
 
+use crate::arguments::{named_or_usual_config, sink_address};
 use crate::listing::{ListingArgs, RowKind};
+use crate::membership::MembershipArgs;
 use crate::output;
 use crate::pseudonyms::PseudonymArgs;
 
@@ -24,10 +28,12 @@ const NO_PAUSES: &str = "A table does not show when shards were paused for overl
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory or s3://bucket/prefix that records were exported to, or the clickhouse://HOST[,...]/DATABASE/TABLE that
-    /// they were shipped to
-    sink: String,
+    /// they were shipped to [default: the sink of --config or CROSSTAP_CONFIG]
+    sink: Option<String>,
     #[command(flatten)]
     filter: RecordFilter,
+    #[command(flatten)]
+    membership: MembershipArgs,
     // Gives connections, not pieces: 2.07 M rows for 5.25 M records of `silences` traffic. Off, since it
     // reads beyond the time range: 18 CPU-seconds against 2.8 for one minute of that sink. Turn it on to
     // count connections, or to see their totals. See journal/one-row-for-a-connection.md.
@@ -61,9 +67,10 @@ enum Searched {
 // Records are decoded on other threads. More than one for the requests would mostly wake each other.
 #[tokio::main(worker_threads = 1)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let place = match args.pseudonyms.search(Tables::is_meant_by(&args.sink).then_some(&args.sink))? {
+    let address = sink_address(args.sink.as_deref(), args.config.as_deref())?;
+    let place = match args.pseudonyms.search(Tables::is_meant_by(&address).then_some(&address))? {
         Some(search) => Searched::Table(Box::new(search)),
-        None => Searched::Sink(Sink::open_for_reading(&args.sink).await?),
+        None => Searched::Sink(Sink::open_for_reading(&address).await?),
     };
     args.filter.check()?;
     let config = args.config.as_deref().map(Config::load).transpose()?;
@@ -71,13 +78,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Some(config) => ShardFinder::new(config)?.shard_of(&args.filter),
         None => None,
     };
+    let membership = args.membership.load(|| Ok(named_or_usual_config(args.config.as_deref())?))?;
+    if let (Some(_), Searched::Table(table)) = (&membership, &place) {
+        let any_address = RecordFilter { addresses: vec![IpNet::default()], ..RecordFilter::default() };
+        ensure!(
+            !args.pseudonyms.has_key() && table.keyless_doubt(&any_address).await?.is_none(),
+            "the table holds pseudonyms, which are in no group or autonomous system; ask the sink"
+        );
+    }
     let store: &dyn RecordStore = match &place {
         Searched::Sink(sink) => sink,
         Searched::Table(table) => &**table,
     };
     let verdict = store.verdict(args.filter.clone(), args.joined).await?;
     let rows = args.listing.start(RowKind { is_joined: args.joined, is_held: false })?;
-    let mut rows = rows.with_verdicts(config.as_ref().filter(|_| !args.pseudonyms.has_key()));
+    let mut rows =
+        rows.with_verdicts(config.as_ref().filter(|_| !args.pseudonyms.has_key())).narrowed_to(membership);
     let limit = args.listing.limit();
     let mut problems = if limit == 0 {
         Vec::new()
@@ -85,7 +101,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
         find_connections(store, args.filter.clone(), limits, |found| rows.print_joined(found)).await?
     } else {
-        each_record(&place, args.filter.clone(), limit, |record, labels| rows.print(record, labels)).await?
+        each_record(&place, args.filter.clone(), rows.rows_needed(), |record, labels| {
+            rows.print(record, labels)
+        })
+        .await?
     };
     let printed = rows.finish()?;
     if printed < limit {
@@ -117,7 +136,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         match &place {
             Searched::Sink(sink) => {
                 args.filter.check_names(sink).await?;
-                output::explain_empty(sink, &args.sink).await?;
+                output::explain_empty(sink, &address).await?;
             }
             Searched::Table(table) => eprintln!("crosstap: nothing in {} matches", table.address()),
         }

@@ -2,15 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use crosstap_config::Config;
 use crosstap_connections::{Survey, Surveyor};
 use crosstap_net::{AdminClient, Identity};
-use crosstap_report::text::TextFormat;
+use crosstap_report::text::{ColumnChoice, TextFormat};
 use crosstap_report::{By, Query, ReportKind, StillOpen, report_with_open};
 use crosstap_sink::Sink;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::arguments::sink_address;
 use crate::output;
 
 /// Tokio starts a thread whenever none is idle, so on a busy machine it ends up with hundreds. Each keeps over 1 MiB.
@@ -20,16 +21,18 @@ const READING_THREADS: usize = 32;
 pub struct Args {
     #[arg(value_name = "REPORT")]
     kind: ReportKind,
-    /// The directory or s3://bucket/prefix that records were exported to
-    sink: String,
+    /// The directory or s3://bucket/prefix that records were exported to [default: that of --config or CROSSTAP_CONFIG]
+    sink: Option<String>,
     #[command(flatten)]
     query: Query,
-    /// The cluster's configuration file, to count open connections among a link's clients, servers or prefixes
+    /// The cluster's configuration file, for its sink, and to count open connections among a link's clients, servers or prefixes
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// How rows are printed
     #[arg(long, default_value = "table")]
     format: TextFormat,
+    #[command(flatten)]
+    choice: ColumnChoice,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -41,18 +44,19 @@ fn runtime() -> std::io::Result<Runtime> {
 }
 
 async fn answer(args: Args) -> anyhow::Result<()> {
-    let sink = Sink::open_for_reading(&args.sink).await?;
+    let address = sink_address(args.sink.as_deref(), args.config.as_deref())?;
+    let sink = Sink::open_for_reading(&address).await?;
     let open = ask_nodes(&args).await?;
     let has_all_open = open.as_ref().is_none_or(|open| open.doubts.is_empty());
     let table = report_with_open(&sink, args.kind, &args.query, open).await?;
-    table.print(std::io::stdout().lock(), args.format, output::screen_width())?;
+    table.print_chosen(std::io::stdout().lock(), args.format, output::screen_width(), &args.choice)?;
     if args.format != TextFormat::Table {
         table.print_notes(std::io::stderr().lock(), "crosstap: ", None)?;
     }
     output::check_whole(table.problems)?;
     ensure!(has_all_open, "the answer may not be whole");
     if table.rows.is_empty() {
-        output::explain_empty(&sink, &args.sink).await?;
+        output::explain_empty(&sink, &address).await?;
         if args.query.by == Some(By::Group) || args.query.group.is_some() {
             eprintln!(
                 "crosstap: groups come from the `prefix-groups` list that was set when the records were written"
@@ -69,10 +73,13 @@ async fn answer(args: Args) -> anyhow::Result<()> {
 
 async fn ask_nodes(args: &Args) -> anyhow::Result<Option<StillOpen>> {
     let Some(path) = &args.config else { return Ok(None) };
-    let filter = args
-        .query
-        .ranked_connections()
-        .context("--config goes only with --link and --by client, server or prefix")?;
+    let Some(filter) = args.query.ranked_connections() else {
+        ensure!(
+            args.sink.is_none(),
+            "beside a sink, --config goes only with --link and --by client, server or prefix"
+        );
+        return Ok(None);
+    };
     let surveyor = Surveyor::new(AdminClient::reader(&Config::load(path)?, Identity::Admin)?);
     Ok(Some(Survey::for_ranking(surveyor.ask(&filter, Survey::RANKED).await)))
 }

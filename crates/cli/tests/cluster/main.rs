@@ -20,6 +20,7 @@ mod harness;
 mod holding;
 mod lab;
 mod links;
+mod listings;
 mod live;
 mod live_pipe;
 mod load;

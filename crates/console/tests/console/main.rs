@@ -8,4 +8,5 @@ mod metrics;
 mod open;
 mod pages;
 mod server;
+mod start;
 mod users;

@@ -1,7 +1,8 @@
 //! What a record shows of the packets to one of its endpoints.
 
 use crosstap_export::Labels;
-use crosstap_record::{Direction, Ending, Handshake, Record};
+use crosstap_packet::TapId;
+use crosstap_record::{Direction, Ending, Handshake, PartialScope, Record};
 use crosstap_timing::Micros;
 
 use super::tap_names;
@@ -186,11 +187,29 @@ impl DirectionView<'_> {
         }
     }
 
-    /// Two of its taps, the upstream one first. A record has their order only where something was lost between them. If
+    /// Two of its taps, the upstream one first. A record has their order where something was lost between them. If
     /// that was on the way back and this direction crossed the same taps in series, it met them the other way round.
     fn order(&self) -> Option<[&str; 2]> {
         let is_mirrored = self.own.lost_between_taps.is_some() && self.own.taps == self.back.taps;
         let turned = self.back.lost_between.filter(|_| is_mirrored).map(|(up, down)| (down, up));
-        self.own.lost_between.or(turned).map(|(up, down)| [up, down].map(|tap| self.labels.tap_name(tap)))
+        let pair = self.own.lost_between.or(turned).or_else(|| self.order_of_handshake());
+        pair.map(|(up, down)| [up, down].map(|tap| self.labels.tap_name(tap)))
+    }
+
+    /// If both directions crossed the same taps in series, the one that first showed a direction is nearer to its sender.
+    /// A wrong clock cannot swap the two, but only makes one tap the first of both.
+    fn order_of_handshake(&self) -> Option<(TapId, TapId)> {
+        let Record { handshake, rtt_taps, c2s, s2c, .. } = self.record;
+        // Some packet then passed them all, so they are not the taps of two routes.
+        let is_in_series = |own: &Direction| {
+            own.lost_between_taps.is_some()
+                && own.sightings > own.packets.saturating_mul(own.taps.len().saturating_sub(1) as u64)
+        };
+        let is_shown = *handshake == Handshake::Complete
+            && self.record.partial_scope() != Some(PartialScope::OwnTaps)
+            && c2s.taps == s2c.taps
+            && [c2s, s2c].into_iter().all(is_in_series);
+        let (of_client, of_server) = rtt_taps.filter(|(first, second)| is_shown && first != second)?;
+        Some(if std::ptr::eq(self.own, c2s) { (of_client, of_server) } else { (of_server, of_client) })
     }
 }

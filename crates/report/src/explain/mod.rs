@@ -11,7 +11,8 @@ use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Reco
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use self::direction::DirectionView;
-use self::units::{listed, time};
+pub(crate) use self::units::listed;
+use self::units::time;
 use crate::Translation;
 use crate::text::Value;
 

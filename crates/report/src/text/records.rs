@@ -6,7 +6,7 @@ use crosstap_record::{Ending, Record};
 use crosstap_timing::CaptureTime;
 
 use super::line::LineWriter;
-use super::{RowPrinter, TextFormat, Value};
+use super::{ColumnChoice, Projection, RowPrinter, TextFormat, Value};
 use crosstap_export::columns::{COLUMNS, Cell, Visitor, Vocabulary};
 use crosstap_export::{Labels, columns};
 
@@ -32,6 +32,8 @@ pub fn write_json(out: &mut Vec<u8>, record: &Record, labels: &Labels) {
 /// Prints records: every column of the Parquet file as JSON lines or CSV, and the main ones as a table.
 pub struct RecordPrinter<W: Write> {
     rows: RowPrinter<W>,
+    /// Without it, rows are written straight from the records, which is faster.
+    chosen: Option<Projection>,
     /// Whether nodes still hold the connections. See [`shown_values`].
     pub are_held: bool,
 }
@@ -39,18 +41,25 @@ pub struct RecordPrinter<W: Write> {
 impl<W: Write> RecordPrinter<W> {
     /// `out` should be buffered.
     pub fn new(out: W, format: TextFormat) -> io::Result<RecordPrinter<W>> {
-        RecordPrinter::with_extra(out, format, &[])
+        RecordPrinter::with_extra(out, format, &[], &ColumnChoice::default())
     }
 
     /// A printer with the columns `extra` after the record's own.
-    pub fn with_extra(out: W, format: TextFormat, extra: &[&str]) -> io::Result<RecordPrinter<W>> {
-        let is_shown = |name: &&str| {
+    pub fn with_extra(
+        out: W,
+        format: TextFormat,
+        extra: &[&str],
+        choice: &ColumnChoice,
+    ) -> io::Result<RecordPrinter<W>> {
+        let all = Vec::from_iter(record_columns().chain(extra.iter().copied()));
+        let is_usual = |at: usize| {
             format != TextFormat::Table
-                || is_in_table(name.trim_start_matches("c2s_").trim_start_matches("s2c_"))
+                || at >= COLUMNS.len()
+                || is_in_table(all[at].trim_start_matches("c2s_").trim_start_matches("s2c_"))
         };
-        let columns =
-            record_columns().filter(is_shown).chain(extra.iter().copied()).map(String::from).collect();
-        Ok(RecordPrinter { rows: RowPrinter::new(out, format, columns)?, are_held: false })
+        let shown = choice.project(&all, is_usual).map_err(io::Error::other)?;
+        let rows = RowPrinter::new(out, format, shown.names.clone())?;
+        Ok(RecordPrinter { rows, chosen: choice.is_made().then_some(shown), are_held: false })
     }
 
     /// Keeps a table within `width` characters, if there is such a limit.
@@ -73,6 +82,10 @@ impl<W: Write> RecordPrinter<W> {
         labels: &Labels,
         extra: impl IntoIterator<Item = Value>,
     ) -> io::Result<()> {
+        if let Some(chosen) = &self.chosen {
+            let row = Vec::from_iter(shown_values(record, labels, self.are_held).into_iter().chain(extra));
+            return self.rows.print(&chosen.of(&row));
+        }
         let is_open = self.are_held && record.ending == Ending::Idle;
         let write = |line: &mut LineWriter| write_record(line, record, labels, is_open);
         self.rows.print_after(write, &Vec::from_iter(extra))

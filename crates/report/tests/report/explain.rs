@@ -116,6 +116,24 @@ fn loss_on_the_way_back_orders_two_of_three_taps() {
 }
 
 #[test]
+fn a_handshake_orders_taps_in_series_that_lost_nothing() {
+    let mut whole = Record { rtt_taps: Some((1, 0)), partial_reasons: Default::default(), ..download() };
+    (whole.s2c.lost_between, whole.s2c.lost_between_taps) = (None, Some(0));
+    (whole.c2s.sightings, whole.s2c.sightings) = (2 * whole.c2s.packets, 2 * whole.s2c.packets);
+    let text = words(&whole, false);
+    let (back, out) = text.split_once("To the server").unwrap();
+    assert!(out.contains("at core, then at access.") && back.contains("at access, then at core."), "{text}");
+
+    let wrong_clock = Record { rtt_taps: Some((1, 1)), ..whole.clone() };
+    let picked_up = Record { handshake: Handshake::Midstream, ..whole.clone() };
+    let mut rerouted = whole.clone();
+    rerouted.c2s.sightings = whole.c2s.packets;
+    for record in [wrong_clock, picked_up, rerouted] {
+        assert_eq!(words(&record, false).matches("an order that the record does not show").count(), 2);
+    }
+}
+
+#[test]
 fn what_a_record_does_not_show_is_not_claimed() {
     let mut record = Record { c2s: Direction::default(), path: Path::OneWay, ..download() };
     (record.s2c.lost_between, record.s2c.lost_between_taps, record.s2c.lost_after_tap) =

@@ -66,7 +66,8 @@ pub fn add_version_1_files(fixture: &Fixture) {
 pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) -> Vec<Value> {
     let mut text = Vec::new();
     let extra = [&["pieces"][..], &Translation::COLUMNS].concat();
-    let mut printer = RecordPrinter::with_extra(&mut text, TextFormat::Jsonl, &extra).unwrap();
+    let mut printer =
+        RecordPrinter::with_extra(&mut text, TextFormat::Jsonl, &extra, &Default::default()).unwrap();
     let print = |found: JoinedConnection| {
         let of_nat = Translation::values(found.nat.as_ref(), &found.record);
         let extra = [CellText::Number(found.pieces as i64)].into_iter().chain(of_nat);

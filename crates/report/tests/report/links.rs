@@ -1,9 +1,10 @@
 //! An incident on a link: which link, in which minute, and who lost segments there.
 
+use clap::ValueEnum;
 use crosstap_export::{Exporter, seal};
 use crosstap_record::{Direction, Ending, Handshake, Record};
 use crosstap_report::{
-    OpenPieces, RecordFilter, ReportKind, StillOpen, find_records, parse_time, report, report_with_open,
+    By, OpenPieces, RecordFilter, ReportKind, StillOpen, find_records, parse_time, report, report_with_open,
 };
 use crosstap_sink::WalkOrder;
 use crosstap_testkit::PushWhole;
@@ -116,6 +117,37 @@ async fn a_filter_that_links_cannot_take_is_refused_with_its_cause() {
         let error = report(&fixture.sink, kind, &options(line)).await.expect_err(line).to_string();
         assert!(error.contains(cause), "{line}: {error}");
     }
+}
+
+#[tokio::test]
+async fn a_refusal_that_asks_for_a_link_is_ended_by_one() {
+    let fixture = incident().await;
+    let mut advised = 0;
+    for &kind in ReportKind::value_variants() {
+        for by in By::value_variants().iter().map(|by| by.to_possible_value().unwrap()) {
+            let line = format!("--by {}", by.get_name());
+            let refusal = report(&fixture.sink, kind, &options(&line)).await.err();
+            if refusal.is_some_and(|refusal| refusal.to_string().contains("with --link")) {
+                let answer = report(&fixture.sink, kind, &options(&format!("{LINK} {line}"))).await;
+                assert!(answer.is_ok(), "{kind:?} {line}: {answer:?}");
+                advised += 1;
+            }
+        }
+    }
+    assert!(advised > 0);
+}
+
+#[tokio::test]
+async fn prefixes_can_be_asked_for_by_their_side() {
+    let fixture = incident().await;
+    let ranked =
+        async |by| cells(&fixture, &format!("{LINK} --by {by}"), &["prefix", "lost_between_taps"]).await;
+    assert_eq!(ranked("client-prefix").await, ranked("prefix").await);
+    assert_eq!(ranked("server-prefix").await, json!([["192.0.2.0/24", 13], ["2001:db8:f::/48", 9]]));
+    let fixture = Fixture::full().await;
+    let failed = async |line| fixture.report(ReportKind::Handshakes, &options(line)).await;
+    assert!(!failed("--by prefix").await.is_empty());
+    assert_eq!(failed("--by server-prefix").await, failed("--by prefix").await);
 }
 
 #[tokio::test]
