@@ -1,5 +1,6 @@
 // Shows the view that the address names.
 
+import { changes } from "./changes.js";
 import { FILTERS, connections } from "./connections.js";
 import { age, card, errorCard, hideTip, html, renew } from "./dom.js";
 import { showFilters } from "./filters.js";
@@ -13,6 +14,7 @@ const PLACES = ["site", "tap", "group", "link"];
 // A view with `hasForm` shows the fields of its filters itself.
 const VIEWS = new Map([
   ["overview", { content: overview, filters: [...PLACES, "asn", "compare"] }],
+  ["changes", { content: changes, filters: [...PLACES, "asn", "compare"] }],
   ["links", { content: links, filters: PLACES }],
   ["health", { content: health, filters: ["tap"] }],
   ["connections", { content: connections, filters: FILTERS, hasForm: true }],

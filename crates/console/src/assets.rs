@@ -11,6 +11,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
     ("/app.js", SCRIPT, include_str!("../assets/app.js")),
+    ("/changes.js", SCRIPT, include_str!("../assets/changes.js")),
     ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
     ("/connections.js", SCRIPT, include_str!("../assets/connections.js")),
     ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),

@@ -1,6 +1,7 @@
 //! Answers operators' questions from a sink: [`report()`] from its summaries, [`find_records`] from its records.
 
 mod affected;
+mod changes;
 mod clock_offsets;
 mod community_id;
 mod compare;

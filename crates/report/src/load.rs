@@ -64,8 +64,11 @@ pub struct Amendments {
 impl Amendments {
     pub async fn read_minute(&self, sink: &Sink, minute: u64, wanted: Wanted) -> Result<Summary, SinkError> {
         let minutes = minute..minute + 1;
-        let wanted =
-            if self.late.touch(&minutes) { Wanted { scope: None, links: true, ..wanted } } else { wanted };
+        let wanted = if self.late.touch(&minutes) {
+            Wanted { scope: None, pairs: true, links: true, ..wanted }
+        } else {
+            wanted
+        };
         let mut summary = read_minute(sink, minute, wanted).await?;
         summary.revise(&self.revisions, &minutes);
         summary.apply_late_gaps(minute, self.late.of(minute));

@@ -57,7 +57,7 @@ pub fn measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool) -> C
     let mut cells = vec![("connections", count(aggregate.connections()))];
     cells.extend(match kind {
         ReportKind::Asymmetry => asymmetry(aggregate, has_retired),
-        ReportKind::Loss | ReportKind::Links => loss(aggregate),
+        ReportKind::Loss | ReportKind::Links | ReportKind::Changes => loss(aggregate),
         ReportKind::Rtt => rtt(aggregate),
         ReportKind::Handshakes => handshakes(aggregate),
         ReportKind::Taps | ReportKind::Gaps | ReportKind::Routes => traffic(aggregate),
@@ -127,7 +127,7 @@ pub fn later_measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool
             ("handshake_retries", sum(aggregate, "handshake_retries")),
             ("left_out_packets", left_out_packets(aggregate)),
         ],
-        ReportKind::Rtt | ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes => {
+        ReportKind::Rtt | ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes | ReportKind::Changes => {
             Vec::new()
         }
     };
@@ -176,7 +176,7 @@ pub fn weight(kind: ReportKind, aggregate: &Aggregate) -> (u64, u64) {
         ReportKind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
         ReportKind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
         ReportKind::Handshakes => (aggregate.connections(), 0),
-        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes => (0, 0),
+        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes | ReportKind::Changes => (0, 0),
     }
 }
 
@@ -334,6 +334,15 @@ pub fn left_out_packets(aggregate: &Aggregate) -> Value {
     let packets = aggregate.left_out_traffic.sum("packets");
     let is_known = !aggregate.has_version_1 || aggregate.left_out.get() == 0;
     if is_known { count(packets.unwrap_or(0)) } else { Value::Null }
+}
+
+/// The number in a column. `None` if it is unknown.
+pub fn figure(cells: &Cells, column: &str) -> Option<f64> {
+    match cells.iter().find(|(name, _)| *name == column)?.1 {
+        Value::Number(number) => Some(number as f64),
+        Value::Decimal(number) => Some(number),
+        _ => None,
+    }
 }
 
 pub fn count(count: u64) -> Value {

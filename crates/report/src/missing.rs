@@ -196,6 +196,12 @@ impl MissingTaps {
         missing.map(|(name, tap)| (name.as_str(), tap.site.as_deref()))
     }
 
+    /// For how long each tap was missing or retired within `times`.
+    pub fn time_away(&self, times: Range<CaptureTime>) -> BTreeMap<String, Micros> {
+        let away = |tap: MissingTap| tap.spells.values().flatten().map(|spell| spell.end - spell.start).sum();
+        self.part(times).taps.into_iter().map(|(name, tap)| (name, away(tap))).collect()
+    }
+
     pub fn has_retired(&self) -> bool {
         self.taps.values().any(|tap| tap.spells.contains_key(&AbsenceKind::Retired))
     }

@@ -26,6 +26,8 @@ pub enum ReportKind {
     Links,
     /// The taps that connections pass on the way out and on the way back, and since when
     Routes,
+    /// What has got worse --since a time, beyond chance: links, routes, autonomous systems and groups
+    Changes,
 }
 
 impl ReportKind {

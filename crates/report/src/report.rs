@@ -54,6 +54,8 @@ pub async fn report_with_open(
 ) -> Result<ReportTable, ReportError> {
     if kind == ReportKind::Routes {
         return crate::routes::report(sink, query).await;
+    } else if kind == ReportKind::Changes {
+        return crate::changes::report(sink, query).await;
     }
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;

@@ -10,7 +10,9 @@ use crate::text::{ColumnChoice, RowPrinter, TextFormat, Value};
 
 /// The columns that say what a row stands for.
 const TIME_COLUMNS: [&str; 4] = ["minute", "hour", "day", "week"];
-const KEY_COLUMNS: [&str; 11] = [
+const KEY_COLUMNS: [&str; 13] = [
+    "kind",
+    "name",
     "tap",
     "c2s_tap",
     "s2c_tap",

@@ -12,10 +12,7 @@ use crosstap_timing::{CaptureTime, MINUTE};
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::late::{COUNTED_WITHIN, LateMinutes};
 use crate::load::SMALLEST;
-use crate::measures::{
-    Cells, Hidden, answered, count, failed_handshakes, forget_rates, leaves_out_much, left_out_packets,
-    measures,
-};
+use crate::measures::{Cells, Hidden, count, figure, forget_rates, leaves_out_much};
 use crate::missing::MissingTaps;
 use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
@@ -78,12 +75,9 @@ impl TrafficRow {
             return Some(self.is_whole.into());
         }
         match self.cells.iter().find(|(name, _)| *name == column)?.1 {
-            Value::Flag(flag) => return Some(flag.into()),
-            Value::Number(number) => Some(number as f64),
-            Value::Decimal(number) => Some(number),
-            _ => None,
+            Value::Flag(flag) => Some(flag.into()),
+            _ => figure(&self.cells, column).filter(|&number| number != 0.0 || self.is_whole),
         }
-        .filter(|&number| number != 0.0 || self.is_whole)
     }
 }
 
@@ -197,25 +191,9 @@ impl FinishedMinute {
         let site = view.summary.sites.get(&key.0).filter(|_| view.scope == Scope::Tap);
         labels.extend(site.map(|&site| ("site", name(site))));
 
-        let has_retired = view.missing.has_retired();
-        let mut cells = vec![
-            ("all_packets", all.traffic.sum("packets").map_or(Value::Null, count)),
-            ("left_out_packets", left_out_packets(all)),
-            ("failed", count(failed_handshakes(all))),
-        ];
-        cells.extend(measures(ReportKind::Handshakes, all, has_retired));
-        if !all.established.is_unknown {
-            let mut established = all.clone();
-            established.keep_established();
-            cells.push(("answered", count(answered(&established))));
-            for kind in [ReportKind::Loss, ReportKind::Rtt, ReportKind::Asymmetry] {
-                cells.extend(measures(kind, &established, has_retired));
-            }
-        }
-        view.forget_unpaired(&mut cells, all);
         let is_whole =
             view.hidden(key) == Hidden::Nothing && !leaves_out_much(all) && all.unpaired().is_none();
-        TrafficRow::new(labels, cells, is_whole, self)
+        TrafficRow::new(labels, view.main_cells(all), is_whole, self)
     }
 
     /// The dead ones first, and then by their loss.

@@ -8,7 +8,8 @@ use crosstap_export::summary::{Aggregate, Measure, NO_NAME, NameId, RowKey, Scop
 use crate::dead_links::DeadLink;
 use crate::health::FeedHealth;
 use crate::measures::{
-    Cells, Hidden, failed_handshakes, later_measures, measures, mirror_loss, percentiles, weight,
+    Cells, Hidden, answered, count, failed_handshakes, later_measures, left_out_packets, measures,
+    mirror_loss, percentiles, weight,
 };
 use crate::missing::MissingTaps;
 use crate::nats::Nats;
@@ -104,6 +105,27 @@ impl<'a> View<'a> {
         cells.extend(self.dead_link_cells(self.name(key.0).filter(|_| self.by == By::Tap)));
         cells.extend(self.missing.cells());
         cells.extend(self.percentile_cells(key, aggregate));
+        cells
+    }
+
+    /// A row's handshakes, and the loss, round trips and asymmetry of its established connections.
+    pub fn main_cells(self, all: &Aggregate) -> Cells {
+        let has_retired = self.missing.has_retired();
+        let mut cells = vec![
+            ("all_packets", all.traffic.sum("packets").map_or(Value::Null, count)),
+            ("left_out_packets", left_out_packets(all)),
+            ("failed", count(failed_handshakes(all))),
+        ];
+        cells.extend(measures(ReportKind::Handshakes, all, has_retired));
+        if !all.established.is_unknown {
+            let mut established = all.clone();
+            established.keep_established();
+            cells.push(("answered", count(answered(&established))));
+            for kind in [ReportKind::Loss, ReportKind::Rtt, ReportKind::Asymmetry] {
+                cells.extend(measures(kind, &established, has_retired));
+            }
+        }
+        self.forget_unpaired(&mut cells, all);
         cells
     }
 

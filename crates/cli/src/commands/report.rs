@@ -55,7 +55,9 @@ async fn answer(args: Args) -> anyhow::Result<()> {
     }
     output::check_whole(table.problems)?;
     ensure!(has_all_open, "the answer may not be whole");
-    if table.rows.is_empty() {
+    if table.rows.is_empty() && args.kind == ReportKind::Changes {
+        eprintln!("crosstap: no change is listed");
+    } else if table.rows.is_empty() {
         output::explain_empty(&sink, &address).await?;
         if args.query.by == Some(By::Group) || args.query.group.is_some() {
             eprintln!(

@@ -10,8 +10,9 @@ use super::append::{append, at_once, each_at_once};
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
-    Aggregate, Count, Established, HealthSample, LegBalance, LinkStats, Merge, NO_NAME, NameId, NameTable,
-    Pauses, Revisions, RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Unsure, Wanted,
+    Aggregate, Bursts, Count, Established, HealthSample, LegBalance, LinkStats, Merge, NO_NAME, NameId,
+    NameTable, Pauses, Revisions, RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables,
+    Unsure, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -99,32 +100,33 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
 
 impl Extended for Aggregate {
     type More = (Count, Established);
-    type Newest = (Unsure, Option<Box<LegBalance>>);
+    type Newest = (Unsure, Option<Box<LegBalance>>, Bursts);
 
     fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.may_be_two_way, self.established), (self.unsure, self.legs.clone()))
+        ((self.may_be_two_way, self.established), (self.unsure, self.legs.clone(), self.bursts))
     }
 
     fn with(self, more: Option<Self::More>, newest: Option<Self::Newest>) -> Aggregate {
         let (may_be_two_way, established) = more.unwrap_or((Count(0), Established::unknown()));
-        let (unsure, legs) = newest.unwrap_or_default();
-        Aggregate { may_be_two_way, established, unsure, legs, ..self }
+        let (unsure, legs, bursts) = newest.unwrap_or_default();
+        Aggregate { may_be_two_way, established, unsure, legs, bursts, ..self }
     }
 }
 
 impl Extended for LinkStats {
     type More = (Segments, BTreeMap<u8, u32>, Option<i32>);
-    type Newest = super::links::LinkDoubts;
+    type Newest = (super::links::LinkDoubts, Bursts);
 
     fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.segments, self.unseen.clone(), self.least_known_delay_us), self.doubts)
+        ((self.segments, self.unseen.clone(), self.least_known_delay_us), (self.doubts, self.bursts))
     }
 
-    fn with(self, more: Option<Self::More>, doubts: Option<Self::Newest>) -> LinkStats {
+    fn with(self, more: Option<Self::More>, newest: Option<Self::Newest>) -> LinkStats {
         let packets =
             Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
         let (segments, unseen, least_known_delay_us) = more.unwrap_or((packets, BTreeMap::new(), None));
-        LinkStats { segments, unseen, least_known_delay_us, doubts: doubts.unwrap_or_default(), ..self }
+        let (doubts, bursts) = newest.unwrap_or_default();
+        LinkStats { segments, unseen, least_known_delay_us, doubts, bursts, ..self }
     }
 }
 
@@ -196,7 +198,10 @@ impl Summary {
         for (place, correction) in contents.clock_corrections {
             self.clock_corrections.insert(own_key((place, 0), &ids)?.0, correction);
         }
-        let is_wanted = |scope| wanted.scope.is_none_or(|wanted| wanted as usize == scope);
+        let is_wanted = |scope| match wanted.scope {
+            Some(wanted) => wanted as usize == scope,
+            None => wanted.pairs || scope != Scope::Pair as usize,
+        };
         let add_aggregates = |table: &mut SummaryTable<Aggregate>, rows| match contents.version {
             1 => add_rows_as(table, rows, &ids, <AggregateV1>::into),
             version => add_extended_rows(table, rows, &ids, version),

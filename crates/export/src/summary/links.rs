@@ -10,7 +10,7 @@ use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
 use super::rows::least;
-use super::{Count, Mean, Merge};
+use super::{Bursts, Count, Mean, Merge};
 
 /// This many receivers do not vanish together by chance.
 const SEVERAL: usize = 3;
@@ -59,6 +59,9 @@ pub struct LinkStats {
     pub least_known_delay_us: Option<i32>,
     #[serde(skip)]
     pub doubts: LinkDoubts,
+    /// Of `lost`, where what a direction loses in one booking period is one burst.
+    #[serde(skip)]
+    pub bursts: Bursts,
 }
 
 /// What single directions could not decide of a link.
@@ -92,6 +95,7 @@ impl Merge for LinkStats {
         self.guessed_packets.merge(&other.guessed_packets);
         self.left_out_packets.merge(&other.left_out_packets);
         self.lost.merge(&other.lost);
+        self.bursts.merge(&other.bursts);
         self.doubts.maybe_lost.merge(&other.doubts.maybe_lost);
         self.doubts.unsure_packets.merge(&other.doubts.unsure_packets);
         self.doubts.sampled_packets.merge(&other.doubts.sampled_packets);
@@ -206,6 +210,9 @@ pub(super) fn book(
                 edit(passage.lost_earlier().unwrap_or(last), up, down, &|link| {
                     link.lost.add(passage.lost.into());
                     link.lossy_directions.add(passage.lossy_directions.into());
+                    if passage.lost > 0 {
+                        link.bursts.add(passage.lost.into(), 0);
+                    }
                 });
             }
         }

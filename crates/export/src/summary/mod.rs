@@ -5,6 +5,7 @@
 
 mod absence;
 mod append;
+mod bursts;
 mod digest;
 mod drops;
 mod established;
@@ -41,6 +42,7 @@ use std::collections::BTreeMap;
 use crosstap_timing::SignedMicros;
 
 pub use absence::Absence;
+pub use bursts::Bursts;
 pub use digest::{Digest, DigestBuilder};
 pub use drops::{FeedDrops, MinuteDrops};
 pub use established::{Established, Undecided};
@@ -75,6 +77,8 @@ use crate::Problem;
 pub struct Wanted {
     /// The scope whose table is read, or `None` for all. The small table of taps is always read.
     pub scope: Option<Scope>,
+    /// Whether all scopes include the pairs, which are by far the most rows.
+    pub pairs: bool,
     pub links: bool,
     /// Whether to read the servers and their prefixes.
     pub servers: bool,
@@ -88,6 +92,7 @@ pub struct Wanted {
 impl Wanted {
     pub const ALL: Wanted = Wanted {
         scope: None,
+        pairs: true,
         links: true,
         servers: true,
         server_bytes: u64::MAX,

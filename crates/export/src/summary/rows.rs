@@ -8,7 +8,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Established, LegBalance, Undecided};
+use super::{Bursts, Established, LegBalance, Undecided};
 
 /// Merging is commutative and associative, so files can be combined in any grouping.
 pub trait Merge: Default {
@@ -116,6 +116,9 @@ pub struct Aggregate {
     /// Present if it has legs of a NAT. Stored after the row since version 6.
     #[serde(skip)]
     pub legs: Option<Box<LegBalance>>,
+    /// Of `traffic`'s retransmissions, where each direction's are one burst. Stored like `unsure`.
+    #[serde(skip)]
+    pub bursts: Bursts,
 }
 
 /// Counts the connections in `paths` that [may have changed their path unseen](crosstap_record::Standing::is_unsure).
@@ -199,6 +202,11 @@ impl Aggregate {
         let is_used = booking.scope != Some(PartialScope::OwnTaps);
         if is_used { &mut self.traffic } else { &mut self.left_out_traffic }.add(&booking.traffic[direction]);
         self.established.add_direction(booking, direction);
+        let resent = booking.traffic[direction].counts[Traffic::RETRANSMISSIONS];
+        if resent > 0 && is_used {
+            let so_far = [&booking.record.c2s, &booking.record.s2c][direction].retransmissions;
+            self.bursts.add(resent, i64::from(so_far.unwrap_or(0)) - resent);
+        }
     }
 
     /// Merges the sums of one bare connection, `times` over. It has no RTT, and is neither left out nor established.
@@ -272,6 +280,7 @@ impl Aggregate {
         self.unsure.unanswered.merge(&other.unsure.unanswered);
         self.undecided.partial.merge(&other.undecided.partial);
         self.undecided.pending.merge(&other.undecided.pending);
+        self.bursts.merge(&other.bursts);
         other.legs.iter().for_each(|legs| self.add_legs(legs));
     }
 }

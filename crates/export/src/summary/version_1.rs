@@ -32,6 +32,7 @@ impl From<AggregateV1> for Aggregate {
         let lacking = |lacks: bool, columns: u16| if lacks { columns } else { 0 };
         Aggregate {
             legs: None,
+            bursts: Default::default(),
             handshakes: old.handshakes.map(count),
             paths: old.paths.map(count),
             undetermined: Default::default(),

@@ -35,6 +35,7 @@ impl From<LinkStatsV2> for LinkStats {
             old.bypassed_seconds.checked_ilog2().map(|second| u64::from(second) * SECOND / BOOKING_PERIOD);
         LinkStats {
             doubts: Default::default(),
+            bursts: Default::default(),
             packets: old.packets,
             segments: Segments::default(),
             unseen: Default::default(),

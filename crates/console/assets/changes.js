@@ -1,0 +1,50 @@
+// What has got worse in the range, against the time before it.
+
+import { card, exact, html, millis, percent, table } from "./dom.js";
+import { chosen } from "./filters.js";
+import { ask, linkTo, notes, objects, state } from "./query.js";
+
+const ROWS_LISTED = 200;
+
+const fromMillis = (value) => millis(value * 1000);
+const seconds = (value) => (value == null ? "–" : `${exact(value)} s`);
+// Each measure's title, and the format of its values.
+const MEASURES = {
+  dead_seconds: ["Dead", seconds],
+  lost_pct: ["Loss", percent],
+  retransmitted_pct: ["Retransmissions", percent],
+  dropped_syns_pct: ["Dropped SYNs", percent],
+  failed_pct: ["Failed handshakes", percent],
+  delay_mean_ms: ["Delay", fromMillis],
+  rtt_mean_ms: ["Round trip", fromMillis],
+};
+const KINDS = { link: "Link", tap: "Tap", site: "Site", asn: "System", group: "Group", total: "All traffic" };
+
+const plain = (time) => time.slice(0, 16).replace("T", " ");
+
+function subject({ kind, name }) {
+  const href = linkTo(kind === "link" ? "links" : "overview", { [kind]: name });
+  return name && html("a", { class: "name", href }, kind === "link" ? name.replace(">", " → ") : name);
+}
+
+export async function changes(asked) {
+  const sink = await asked;
+  if (!sink.latest_minute) return [card("No records yet", "", `Nothing has been exported to ${sink.address}.`)];
+  const answer = await ask("report/changes", { ...sink.period, ...chosen(), compare: state().compare || null, limit: ROWS_LISTED + 1 });
+  const rows = objects(answer);
+  // This note says what the table is, and leaves nothing open.
+  const compared = answer.notes.find((note) => note.startsWith("Compared "));
+  notes.delete(compared);
+  const more = rows.length > ROWS_LISTED ? ` These are the first ${ROWS_LISTED}.` : "";
+  const value = (side) => (row) => MEASURES[row.measure][1](row[side]);
+  return [card("What got worse", `${compared ?? ""}${more}`,
+    table([
+      ["Kind", (row) => KINDS[row.kind]],
+      ["Name", subject],
+      ["Measure", (row) => MEASURES[row.measure][0]],
+      ["#Before", value("before")],
+      ["#After", (row) => html("b", { class: row.ongoing && "bad" }, value("after")(row))],
+      ["#From (UTC)", (row) => plain(row.from)],
+      ["#To", (row) => (row.ongoing ? "ongoing" : plain(row.to))],
+    ], rows.slice(0, ROWS_LISTED), compared ? "Nothing that could be compared got worse by more than chance explains." : "Unknown. Choose a shorter range, so that the sink has traffic before it."))];
+}

@@ -1,0 +1,253 @@
+//! Decides whether a figure has risen by enough to matter, and by more than chance explains.
+//!
+//! A figure comes as one [`Sample`] for each block of time. *Evidence* e says that chance gives such a rise with a
+//! probability of about exp(-e) at most. Packets are no independent trials, so evidence is weighed by the size of the
+//! bursts, and by how much the blocks of the period before differ among themselves. See journal/changes.md.
+
+use std::ops::Range;
+
+/// A share matters once its odds have grown so many times...
+const SHARE_FACTOR: f64 = 1.5;
+/// ...and a round trip once it has.
+const ROUND_TRIP_FACTOR: f64 = 1.25;
+/// The least rise of a round trip or a delay that matters.
+const LEAST_RISE_US: f64 = 5000.0;
+/// The share of the connections that lose bears out a rise in loss once its odds have grown so many times.
+const WITNESS_FACTOR: f64 = 1.2;
+/// Of so many reports on steady traffic, at most about one lists a row.
+const REPORTS_PER_FALSE_ROW: f64 = 1000.0;
+
+/// What kind of figure it is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Law {
+    /// A share of packets or attempts, which matters once it has risen by `least_rise`. Its witness is the share of the
+    /// connections that are hit.
+    Share { least_rise: f64 },
+    /// A mean of connections' round trips. Its witness counts the connections that began.
+    RoundTrip,
+    /// A link's delay, which includes the offset of two clocks. Its witness is the round trip of what crossed the link.
+    Delay,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ratio {
+    pub sum: f64,
+    pub count: f64,
+    /// Over its blocks, the sum of `sum`² / `count`.
+    block_squares: f64,
+    blocks: f64,
+}
+
+impl Ratio {
+    /// One block's.
+    pub fn new(sum: f64, count: f64) -> Ratio {
+        if count > 0.0 {
+            Ratio { sum, count, block_squares: sum * sum / count, blocks: 1.0 }
+        } else {
+            Ratio::default()
+        }
+    }
+
+    /// One block's share. Bookings of different minutes can put its `part` outside the `whole`.
+    pub fn share(part: f64, whole: f64) -> Ratio {
+        Ratio::new(part.min(whole).max(0.0), whole)
+    }
+
+    pub fn value(self) -> f64 {
+        self.sum / self.count
+    }
+
+    fn add(&mut self, other: Ratio) {
+        (self.sum, self.count) = (self.sum + other.sum, self.count + other.count);
+        (self.block_squares, self.blocks) =
+            (self.block_squares + other.block_squares, self.blocks + other.blocks);
+    }
+
+    /// The variance of one term that would explain how its blocks differ.
+    fn variance(self) -> f64 {
+        if self.blocks < 2.0 {
+            0.0
+        } else {
+            (self.block_squares - self.sum * self.value()) / (self.blocks - 1.0)
+        }
+    }
+
+    /// How many times a share's blocks differ more than independent trials would.
+    fn dispersion(self) -> f64 {
+        let expected = self.value() * (1.0 - self.value());
+        if expected > 0.0 { (self.variance() / expected).max(1.0) } else { 1.0 }
+    }
+}
+
+/// A figure in one block, or in several.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub figure: Ratio,
+    /// See [`Law`].
+    pub witness: Ratio,
+    /// Of a share: the sum of the squares of its bursts' sizes.
+    pub squares: f64,
+    /// Of a time: bounds of its terms.
+    pub extremes: Option<(f64, f64)>,
+    /// The booking periods that it spans. A connection can add a term in each.
+    pub bookings: f64,
+}
+
+impl Sample {
+    fn add(&mut self, other: &Sample) {
+        self.figure.add(other.figure);
+        self.witness.add(other.witness);
+        (self.squares, self.bookings) = (self.squares + other.squares, self.bookings + other.bookings);
+        let both = self.extremes.into_iter().chain(other.extremes);
+        self.extremes = both.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+    }
+
+    /// The size of the burst that a lost segment is in, on average.
+    fn burst(&self) -> f64 {
+        self.squares / self.figure.sum.max(1.0)
+    }
+
+    /// The most that its terms can vary, given their mean and their bounds (Bhatia and Davis).
+    fn most_variance(&self) -> f64 {
+        let mean = self.figure.value();
+        self.extremes.map_or(0.0, |(least, most)| (most - mean) * (mean - least))
+    }
+
+    /// How many independent terms its mean is worth. Those beyond one for each new connection may be of few long ones.
+    fn independent_terms(&self) -> f64 {
+        let (terms, begun) = (self.figure.count, self.witness.count.min(self.figure.count));
+        terms * terms / (begun + (terms - begun) * self.bookings.min(terms - begun + 1.0))
+    }
+}
+
+/// The evidence that a row needs, where so many `figures` are tested in so many `blocks` each.
+pub fn needed_evidence(figures: usize, blocks: u64) -> f64 {
+    let windows = blocks as f64 * (blocks as f64 + 1.0) / 2.0;
+    (figures.max(1) as f64 * windows * REPORTS_PER_FALSE_ROW).ln()
+}
+
+/// One figure of one row. It takes the blocks before, and then those after, in order.
+#[derive(Default)]
+pub struct Series {
+    pub before: Sample,
+    /// `before` without a rise in which it ends. That is the change's own start, and not its usual scatter.
+    calm: Sample,
+    pub after: Sample,
+    /// The blocks since the figure last stood below the bar on the whole, and their worst stretch.
+    run: Option<(Rise, Rise)>,
+    /// The best founded of the earlier runs.
+    best: Option<Rise>,
+}
+
+/// A stretch of time in which a figure was above the bar.
+#[derive(Clone, Debug, Default)]
+pub struct Rise {
+    pub minutes: Range<u64>,
+    pub sample: Sample,
+    pub evidence: f64,
+}
+
+impl Series {
+    pub fn add_before(&mut self, law: Law, sample: &Sample) {
+        self.before.add(sample);
+        if self.calm.figure.blocks < 2.0 || law.surplus(&self.calm, sample) <= 0.0 {
+            self.calm = self.before;
+        }
+    }
+
+    pub fn add_after(&mut self, law: Law, minutes: Range<u64>, sample: &Sample) {
+        self.after.add(sample);
+        if self.before.figure.count == 0.0 {
+            return;
+        }
+        let surplus = |sample: &Sample| law.surplus(&self.before, sample);
+        let (mut all, mut worst) = match self.run.take() {
+            Some(run) => run,
+            None if surplus(sample) > 0.0 => {
+                (Rise { minutes: minutes.clone(), ..Rise::default() }, Rise::default())
+            }
+            None => return,
+        };
+        all.sample.add(sample);
+        all.minutes.end = minutes.end;
+        if surplus(&all.sample) > surplus(&worst.sample) {
+            // One large burst later on does not undo what the earlier blocks have shown.
+            worst = Rise { evidence: worst.evidence.max(self.evidence(law, &all.sample)), ..all.clone() };
+        }
+        if surplus(&all.sample) > 0.0 {
+            self.run = Some((all, worst));
+        } else if self.best.as_ref().is_none_or(|best| worst.evidence > best.evidence) {
+            self.best = Some(worst);
+        }
+    }
+
+    /// The best founded rise that is large enough to matter.
+    pub fn rise(&self) -> Option<&Rise> {
+        let rises = self.best.iter().chain(self.run.iter().map(|(_, worst)| worst));
+        rises.max_by(|one, other| one.evidence.total_cmp(&other.evidence))
+    }
+
+    /// The evidence that a share would have had, if it had been higher by `rise` in all the period after, in single losses.
+    pub fn evidence_for(&self, rise: f64) -> f64 {
+        let count = self.after.figure.count;
+        let raised = Ratio::share((self.before.figure.value() + rise) * count, count);
+        surprise(self.before.figure, raised) / self.calm.figure.dispersion()
+    }
+
+    fn evidence(&self, law: Law, after: &Sample) -> f64 {
+        let (before, calm) = (&self.before, &self.calm);
+        let rise = after.figure.value() - before.figure.value();
+        let of_mean = |terms: fn(&Sample) -> f64| {
+            let mut both = *before;
+            both.add(after);
+            let by_terms =
+                both.most_variance().max(after.most_variance()) * (1.0 / terms(before) + 1.0 / terms(after));
+            let by_blocks = calm.figure.variance() * (1.0 / before.figure.count + 1.0 / after.figure.count);
+            rise * rise / (2.0 * by_terms.max(by_blocks))
+        };
+        match law {
+            Law::Share { .. } => {
+                let burst = calm.figure.dispersion().max(before.burst()).max(after.burst());
+                // A few large bursts hide a wide rise among the packets, but not among the connections.
+                let is_wider = after.witness.value() > scale_odds(before.witness.value(), WITNESS_FACTOR);
+                let of_connections = if is_wider {
+                    surprise(before.witness, after.witness) / calm.witness.dispersion()
+                } else {
+                    0.0
+                };
+                of_connections.max(surprise(before.figure, after.figure) / burst)
+            }
+            Law::RoundTrip => of_mean(Sample::independent_terms),
+            // A clock that moves changes no round trip.
+            Law::Delay if after.witness.value() - before.witness.value() > rise / 2.0 => {
+                of_mean(|sample| sample.figure.count)
+            }
+            Law::Delay => 0.0,
+        }
+    }
+}
+
+impl Law {
+    /// By how much the sum of `sample` is above the bar, which is the least rise over `usual` that matters.
+    fn surplus(self, usual: &Sample, sample: &Sample) -> f64 {
+        let usual = usual.figure.value();
+        let bar = match self {
+            Law::Share { least_rise } => scale_odds(usual, SHARE_FACTOR).max(usual + least_rise),
+            Law::RoundTrip => (usual * ROUND_TRIP_FACTOR).max(usual + LEAST_RISE_US),
+            Law::Delay => usual + LEAST_RISE_US,
+        };
+        sample.figure.sum - bar * sample.figure.count
+    }
+}
+
+fn scale_odds(share: f64, factor: f64) -> f64 {
+    share * factor / (1.0 + share * (factor - 1.0))
+}
+
+/// The logarithm of how much better two shares explain independent trials than one does.
+fn surprise(before: Ratio, after: Ratio) -> f64 {
+    let common = (before.sum + after.sum) / (before.count + after.count);
+    let term = |seen: f64, expected: f64| if seen > 0.0 { seen * (seen / expected).ln() } else { 0.0 };
+    let of = |Ratio { sum, count, .. }| term(sum, count * common) + term(count - sum, count * (1.0 - common));
+    of(before) + of(after)
+}
