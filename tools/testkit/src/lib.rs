@@ -2,6 +2,7 @@
 //! namespace, made-up records, the layouts of messages and CPU clocks.
 
 mod cpu;
+mod downloads;
 mod layout;
 #[cfg(target_os = "linux")]
 mod namespace;
@@ -14,6 +15,7 @@ mod whole;
 use std::path::{Path, PathBuf};
 
 pub use cpu::{cpu_seconds, thread_cpu_time};
+pub use downloads::Download;
 pub use layout::layout;
 #[cfg(target_os = "linux")]
 pub use namespace::{add_guest, add_tun, enter_namespace, ip};

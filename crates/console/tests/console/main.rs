@@ -1,5 +1,6 @@
 mod access;
 mod browser;
+mod changes;
 mod doubts;
 mod forms;
 mod ladder;

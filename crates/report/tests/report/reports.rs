@@ -122,7 +122,7 @@ fn measures(kind: ReportKind) -> String {
             ]
             .concat()
         }
-        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes => {
+        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes | ReportKind::Changes => {
             sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")])
         }
     };
