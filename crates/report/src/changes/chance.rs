@@ -127,20 +127,33 @@ pub fn needed_evidence(figures: usize, blocks: u64) -> f64 {
 }
 
 /// One figure of one row. It takes the blocks before, and then those after, in order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Series {
     pub before: Sample,
     /// `before` without a rise in which it ends. That is the change's own start, and not its usual scatter.
     calm: Sample,
     pub after: Sample,
-    /// The blocks since the figure last stood below the bar on the whole, and their worst stretch.
-    run: Option<(Rise, Rise)>,
+    run: Option<Box<Run>>,
     /// The best founded of the earlier runs.
-    best: Option<Rise>,
+    best: Option<Box<Rise>>,
+}
+
+/// The latest blocks, for as long as they are above the bar on the whole.
+#[derive(Clone)]
+struct Run {
+    all: Sample,
+    /// From its start to where it was furthest above the bar.
+    worst: Rise,
+}
+
+impl Run {
+    fn of(first: Rise) -> Box<Run> {
+        Box::new(Run { all: first.sample, worst: first })
+    }
 }
 
 /// A stretch of time in which a figure was above the bar.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Rise {
     pub minutes: Range<u64>,
     pub sample: Sample,
@@ -160,30 +173,40 @@ impl Series {
         if self.before.figure.count == 0.0 {
             return;
         }
-        let surplus = |sample: &Sample| law.surplus(&self.before, sample);
-        let (mut all, mut worst) = match self.run.take() {
-            Some(run) => run,
-            None if surplus(sample) > 0.0 => {
-                (Rise { minutes: minutes.clone(), ..Rise::default() }, Rise::default())
-            }
-            None => return,
+        let before = self.before;
+        let surplus = |sample: &Sample| law.surplus(&before, sample);
+        let alone = (surplus(sample) > 0.0).then(|| Rise {
+            minutes: minutes.clone(),
+            sample: *sample,
+            evidence: self.evidence(law, sample),
+        });
+        let Some(mut run) = self.run.take() else {
+            self.run = alone.map(Run::of);
+            return;
         };
-        all.sample.add(sample);
-        all.minutes.end = minutes.end;
-        if surplus(&all.sample) > surplus(&worst.sample) {
+        run.all.add(sample);
+        let evidence = self.evidence(law, &run.all);
+        // A block that says more by itself is the real start, and what came before it was chance.
+        let start = alone.filter(|alone| alone.evidence > evidence.max(run.worst.evidence));
+        if start.is_some() || surplus(&run.all) <= 0.0 {
+            if self.best.as_ref().is_none_or(|best| run.worst.evidence > best.evidence) {
+                self.best = Some(run.worst.into());
+            }
+            self.run = start.map(Run::of);
+            return;
+        }
+        if surplus(&run.all) > surplus(&run.worst.sample) {
             // One large burst later on does not undo what the earlier blocks have shown.
-            worst = Rise { evidence: worst.evidence.max(self.evidence(law, &all.sample)), ..all.clone() };
+            let (minutes, evidence) =
+                (run.worst.minutes.start..minutes.end, evidence.max(run.worst.evidence));
+            run.worst = Rise { minutes, sample: run.all, evidence };
         }
-        if surplus(&all.sample) > 0.0 {
-            self.run = Some((all, worst));
-        } else if self.best.as_ref().is_none_or(|best| worst.evidence > best.evidence) {
-            self.best = Some(worst);
-        }
+        self.run = Some(run);
     }
 
     /// The best founded rise that is large enough to matter.
     pub fn rise(&self) -> Option<&Rise> {
-        let rises = self.best.iter().chain(self.run.iter().map(|(_, worst)| worst));
+        let rises = self.best.as_deref().into_iter().chain(self.run.iter().map(|run| &run.worst));
         rises.max_by(|one, other| one.evidence.total_cmp(&other.evidence))
     }
 

@@ -10,7 +10,6 @@ use super::Kinds;
 use super::chance::{Sample, Series};
 use super::figures::{Measure, Subject};
 use super::periods::Periods;
-use crate::load::LoadedMinutes;
 use crate::missing::MissingTaps;
 use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
@@ -27,18 +26,7 @@ pub enum Side {
 /// The sums of some minutes in a row.
 pub struct Block {
     pub minutes: Range<u64>,
-    sums: Summary,
-}
-
-impl Block {
-    pub fn of(part: LoadedMinutes) -> Block {
-        Block { minutes: part.minutes, sums: part.sums }
-    }
-
-    pub fn extend(&mut self, part: LoadedMinutes) {
-        self.minutes.end = part.minutes.end;
-        self.sums.merge(&part.sums);
-    }
+    pub sums: Summary,
 }
 
 pub struct Comparison<'a> {

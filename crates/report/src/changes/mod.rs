@@ -144,14 +144,15 @@ async fn read(
             paused.merge(&part.sums.tables.pauses);
             sample.merge(&part.sample);
             problems.append(&mut part.sums.problems);
-            if let Some(block) =
-                open.take_if(|block| block.minutes.start / length != part.minutes.start / length)
-            {
+            if let Some(block) = open.take_if(|block| block.minutes.end <= part.minutes.start) {
                 comparison.add(side, block);
             }
             match &mut open {
-                Some(block) => block.extend(part),
-                None => open = Some(Block::of(part)),
+                Some(block) => block.sums.merge(&part.sums),
+                None => {
+                    let minutes = comparison.periods.block_around(part.minutes.start, &range);
+                    open = Some(Block { minutes, sums: part.sums })
+                }
             }
             std::future::ready(Ok(()))
         });

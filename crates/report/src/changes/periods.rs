@@ -21,6 +21,7 @@ pub struct Periods {
     pub before: Range<u64>,
     pub after: Range<u64>,
     pub block: u64,
+    sinks_end: u64,
 }
 
 impl Periods {
@@ -49,7 +50,13 @@ impl Periods {
         let filled = after.end.min(sinks_end).saturating_sub(start);
         let block =
             BLOCK_MINUTES.into_iter().find(|block| filled <= block * MOST_BLOCKS).unwrap_or(DAY_MINUTES);
-        Ok(Periods { before, after, block })
+        Ok(Periods { before, after, block, sinks_end })
+    }
+
+    /// The part of a minute's block that lies in its `period`, and has begun.
+    pub fn block_around(&self, minute: u64, period: &Range<u64>) -> Range<u64> {
+        let start = minute - minute % self.block;
+        start.max(period.start)..(start + self.block).min(period.end).min(self.sinks_end).max(minute + 1)
     }
 
     pub fn blocks_after(&self) -> u64 {

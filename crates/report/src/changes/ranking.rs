@@ -224,7 +224,7 @@ fn notes(comparison: &Comparison, compared: usize, open: Open) -> Vec<String> {
         let all = period.end - period.start;
         notes.extend(
             (own.minutes < all)
-                .then(|| format!("{name} has traffic in only {} of its {all} minutes.", own.minutes)),
+                .then(|| format!("{name} has traffic in at most {} of its {all} minutes.", own.minutes)),
         );
     }
     let lists = [

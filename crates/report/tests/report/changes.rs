@@ -172,8 +172,8 @@ async fn what_cannot_be_compared_is_named() {
     .await;
     let table = ask(&fixture, SINCE).await;
     assert_eq!(listed(&table), [""; 0]);
-    note(&table, "The earlier period has traffic in only 20 of its 60 minutes.");
-    note(&table, "The range has traffic in only 15 of its 20 minutes.");
+    note(&table, "The earlier period has traffic in at most 20 of its 60 minutes.");
+    note(&table, "The range has traffic in at most 15 of its 20 minutes.");
     assert!(note(&table, "no traffic in the earlier period").ends_with(": group group1."));
     assert!(note(&table, "so little traffic").ends_with(": group group2."));
     for (line, start) in
