@@ -127,9 +127,12 @@ pub fn later_measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool
             ("handshake_retries", sum(aggregate, "handshake_retries")),
             ("left_out_packets", left_out_packets(aggregate)),
         ],
-        ReportKind::Rtt | ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes | ReportKind::Changes => {
-            Vec::new()
-        }
+        ReportKind::Rtt
+        | ReportKind::Taps
+        | ReportKind::Gaps
+        | ReportKind::Links
+        | ReportKind::Routes
+        | ReportKind::Changes => Vec::new(),
     };
     cells.push(("other_taps", count(other_taps(aggregate))));
     cells
@@ -176,7 +179,11 @@ pub fn weight(kind: ReportKind, aggregate: &Aggregate) -> (u64, u64) {
         ReportKind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
         ReportKind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
         ReportKind::Handshakes => (aggregate.connections(), 0),
-        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links | ReportKind::Routes | ReportKind::Changes => (0, 0),
+        ReportKind::Taps
+        | ReportKind::Gaps
+        | ReportKind::Links
+        | ReportKind::Routes
+        | ReportKind::Changes => (0, 0),
     }
 }
 

@@ -71,8 +71,11 @@ pub fn table(comparison: &Comparison, periods: [&Period; 2]) -> ReportTable {
             }
         }
         let is_unknown = |own: &Followed| {
-            let mut sides = own.unknown_minutes.iter().zip(&comparison.coverage);
-            sides.any(|(&unknown, all)| is_much(unknown, all.minutes.saturating_sub(unknown)))
+            let [before, after] = own.unknown_minutes;
+            let known =
+                |side: usize| comparison.coverage[side].minutes.saturating_sub(own.unknown_minutes[side]);
+            // Half of the period before still shows what is usual.
+            before > known(0) || is_much(after, known(1))
         };
         let had = [
             row.iter().any(|own| own.series.before.figure.count > 0.0),
