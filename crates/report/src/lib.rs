@@ -29,6 +29,7 @@ mod report;
 mod revisions;
 mod routes;
 mod store;
+mod surroundings;
 mod table;
 pub mod text;
 mod time;

@@ -4,14 +4,9 @@ use std::ops::Range;
 
 use crosstap_export::Problem;
 use crosstap_export::layout::{abandoned_path, minute_start, minutes_text};
-use crosstap_export::summary::{
-    Absence, Aggregate, Merge, NO_NAME, Pauses, SampledShare, Scope, Summary, Wanted,
-};
-use crosstap_sink::{
-    AuditFindings, Expired, FileKind, MinuteStretch, Sink, SinkError, inspect, read_minute, removal_note,
-    stretches,
-};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use crosstap_export::summary::{Aggregate, Merge, NO_NAME, Pauses, SampledShare, Scope, Summary, Wanted};
+use crosstap_sink::{Expired, FileKind, Sink, SinkError, inspect, removal_note, stretches};
+use futures::{TryFutureExt, TryStreamExt};
 use ipnet::IpNet;
 
 use crate::compare::Earlier;
@@ -25,6 +20,7 @@ use crate::moves::SiteMoves;
 use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
 use crate::notes::Doubts;
+use crate::surroundings::{has_traffic, inspect_undigested, look_ahead, look_back, trace_gaps};
 use crate::time::now;
 use crate::time_rows::TimeRows;
 use crate::victims::prefixes_of;
@@ -34,8 +30,6 @@ use crate::{
     By, Evidence, Query, ReportError, ReportKind, ReportTable, StillOpen, affected, load, pauses, revisions,
 };
 
-/// The most minutes that are read to learn when gaps began.
-const TRACED_MINUTES: usize = 30;
 /// For how long a SYN may be retried.
 const RETRIED_MINUTES: u64 = 5;
 
@@ -287,64 +281,3 @@ async fn unfollowed_minutes(
 
 const UNFOLLOWED: &str = "Handshakes that were still being retried when a shard was abandoned count as failed, though \
     they may have succeeded. So the minutes just before have no rates or means.";
-
-/// Audits the files of the stretches that have no digest. The others were audited when theirs was written.
-pub(crate) async fn inspect_undigested(
-    sink: &Sink,
-    stretches: &[MinuteStretch],
-) -> Result<AuditFindings, SinkError> {
-    let mut all = AuditFindings::default();
-    for MinuteStretch { minutes, digest } in stretches {
-        if digest.is_none() {
-            let found = inspect(sink, minutes.clone(), FileKind::Summaries).await?;
-            all.problems.extend(found.problems);
-            all.doubtful.extend(found.doubtful);
-        }
-    }
-    Ok(all)
-}
-
-/// Gives the finder the minutes before a range. What is wrong with their files is no problem of the range's.
-pub(crate) async fn look_back(
-    sink: &Sink,
-    minutes: Range<u64>,
-    finder: &mut DeadLinkFinder,
-) -> Result<(), SinkError> {
-    let wanted = Wanted { links: true, ..SMALLEST };
-    let add = |(minute, summary): (u64, Summary)| {
-        finder.add(minute, &summary);
-        std::future::ready(Ok(()))
-    };
-    load::each_minute(sink, minutes, wanted).try_for_each(add).await
-}
-
-/// Finds the gaps that cover a silence in which the range ends. Only their last minutes tell of them.
-pub(crate) async fn look_ahead(sink: &Sink, end: u64, missing: &mut MissingTaps) -> Result<(), SinkError> {
-    let minutes = load::each_minute(sink, end..u64::MAX, SMALLEST).take(Absence::LAST_MINUTES as usize + 1);
-    let mut minutes = std::pin::pin!(minutes);
-    while let Some((minute, summary)) = minutes.try_next().await? {
-        missing.add_earlier_minutes(minute, &summary);
-        if has_traffic(&summary) {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// Reads back to the starts of the gaps that were under way when the range began. A summary of version 4 leads there in
-/// one step, and an older one only to the minute before it.
-pub(crate) async fn trace_gaps(sink: &Sink, missing: &mut MissingTaps) -> Result<(), SinkError> {
-    for _ in 0..TRACED_MINUTES {
-        let Some(minute) = missing.minute_to_trace() else { break };
-        let summary = read_minute(sink, minute, SMALLEST).await?;
-        if summary.is_abandoned || !summary.problems.is_empty() {
-            break;
-        }
-        missing.trace(minute, &summary);
-    }
-    Ok(())
-}
-
-pub(crate) fn has_traffic(summary: &Summary) -> bool {
-    !summary.tables.aggregates(Scope::Tap).rows().is_empty()
-}

@@ -16,7 +16,7 @@ use crate::measures::{Cells, Hidden, count, figure, forget_rates, leaves_out_muc
 use crate::missing::MissingTaps;
 use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
-use crate::report::{has_traffic, look_back};
+use crate::surroundings::{has_traffic, look_back};
 use crate::text::Value;
 use crate::view::View;
 use crate::{By, Evidence, Query, ReportKind, load};

@@ -13,7 +13,7 @@ use super::periods::Periods;
 use crate::missing::MissingTaps;
 use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
-use crate::report::has_traffic;
+use crate::surroundings::has_traffic;
 use crate::view::View;
 use crate::{By, Query, ReportKind};
 

@@ -20,7 +20,7 @@ use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::late::LateMinutes;
 use crate::load::{self, Amendments, SMALLEST};
 use crate::missing::MissingTaps;
-use crate::report::{inspect_undigested, look_back};
+use crate::surroundings::{inspect_undigested, look_back};
 use crate::time::now;
 use crate::{By, Evidence, Query, ReportError, ReportTable, TimeRange, pauses};
 

@@ -12,7 +12,7 @@ use crate::late::LateMinutes;
 use crate::load::{self, Amendments, SMALLEST};
 use crate::missing::MissingTaps;
 use crate::notes::Doubts;
-use crate::report::{inspect_undigested, look_ahead, trace_gaps};
+use crate::surroundings::{inspect_undigested, look_ahead, trace_gaps};
 use crate::time_rows::TimeUnit;
 use crate::{Evidence, ReportError, pauses, revisions};
 
