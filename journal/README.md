@@ -269,6 +269,8 @@ These mechanisms are gone too, though entries that still hold speak of them:
 | [Accuracy](accuracy-results.md) | Every scenario, beside tshark and tcptrace |
 | [The cost of alerts and look-ups](cost-of-alerts-and-look-ups.md) | `bench` beside builds without each, and their other goals measured again |
 | [Speed and memory](performance-results.md) | The runs before the manual's |
+| [The checks and figures of 0.9.0](release-0.9.0.md) | Every run before the release, and its speed beside 0.8.0 and the baseline |
+| [Performance](performance-before-0.9.0.md) and [accuracy](accuracy-before-0.9.0.md) before 0.9.0 | The manual's longer pages, with the figures that it no longer has |
 | [Fault test](fault-test-results.md) | Failover time and worst delay for every fault |
 
 ## Experiments

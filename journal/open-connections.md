@@ -32,7 +32,7 @@ Dormant ones are not listed: the nodes keep no figures of them, and the sink has
 
 ## Measured
 
-One address among 2.27 M connections, by the [manual's method](../docs/performance.md#open-connections). Each build had one run of the
+One address among 2.27 M connections, by the [manual's method](../docs/performance.md#memory-and-open-connections). Each build had one run of the
 cluster, with another address, so the gain is rough.
 
 | build | questions | least | median | worst | steal |

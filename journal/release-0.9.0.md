@@ -1,0 +1,34 @@
+# The checks and figures of 0.9.0
+
+## Other traffic, files and memory, beside 0.8.0
+
+[`all.sh`](experiments/figures/all.sh) ran with seed 70417 on an otherwise idle virtual Zen 3 of 32 cores, for 167ff947 and 26c0cd2b in turn. The host kept the machine waiting for 3 to 29 CPU-seconds in each run of two minutes.
+
+| | 0.8.0 | 26c0cd2b | Ratio of medians |
+|---|---|---|--:|
+| `bench`, M packets per CPU-second: `elephant` | 8.11, 7.92, 7.97 | 7.86, 7.51, 7.27 | 0.94 |
+| one tap of 6.25 M packets/s | 5.15, 4.83, 4.96 | 4.69, 4.90, 4.90 | 0.99 |
+| 60 packets a connection | 3.30, 3.52, 3.61 | 3.10, 3.24, 3.15 | 0.89 |
+| 10 packets a connection | 1.59, 1.74, 1.79 | 1.47, 1.55, 1.56 | 0.89 |
+| `nat` | 1.31, 1.25, 1.31 | 0.95, 0.99, 0.96 | **0.73** |
+| `lone-syns` | 0.63, 0.71, 0.75 | 0.66, 0.71, 0.72 | 1.00 |
+| an agent from memory, M packets/s: one core | 10.1, 12.0, 14.2 | 12.2, 13.9, 11.3 | 1.02 |
+| four cores | 26.4, 34.2, 36.7 | 31.9, 32.5, 34.8 | 0.95 |
+| lone SYNs, one core | 3.9, 3.8, 5.2 | 3.7, 3.9, 4.3 | 1.00 |
+| four cores | 11.9, 12.4, 12.4 | 11.2, 11.8, 11.9 | 0.95 |
+| `analyze --threads 1`, M packets per CPU-second: 100 packets a connection (Argus 0.91) | 3.70, 3.83, 4.15 | 3.78, 3.46, 3.81 | 0.99 |
+| 10, with 100,000 open (Argus 0.40) | 1.38, 1.68, 1.44 | 1.43, 1.54, 1.59 | 1.07 |
+| 10, with 300,000 open (Argus 0.32) | 1.27, 1.41, 1.35 | 1.15, 1.23, 1.23 | 0.91 |
+| 140 `whole` files, CPU-seconds: `analyze` | 1.05, 1.04, 0.99 | 1.47, 1.45, 1.48 | **1.41** |
+| `demo` | 3.37, 3.09, 2.95 | 3.80, 3.50, 3.68 | 1.19 |
+| 140 `small` files: `analyze` | 2.32, 2.01, 1.97 | 1.96, 1.77, 1.68 | 0.88 |
+| `demo` | 4.41, 4.42, 4.46 | 4.47, 4.19, 4.34 | 0.98 |
+| tables of 2.2 M slow connections, MiB | 966, 963, 966 | 1,400 in each, to two digits | **1.48** |
+| `connections --address`, median ms | 73, 74, 65 | 68, 54, 60 | 0.82 |
+| the worst | 1,333, 1,499, 1,462 | 2,485, 2,737, 2,709 | **1.85** |
+| `connections --link`, median ms | 560, 588, 616 | 1,339, 1,297, 1,360 | **2.28** |
+| resident bytes: a lone SYN; in IPv6; answered; retried | 36; 65; 65; 69 | 36; 65; 75; 73 | |
+
+**The worst gaps are at connections that several taps see.** The [ledger](identity.md) opens at a handshake or a join, and a short or slow connection never gets past it.
+In the run with slow connections, 78% of the directions with vantages had one open, of about 770 bytes, and a profile of `nat` puts the excess in the general path, to which a ledger sends every packet.
+Giving its lanes and layers no spare room took the heap from 332 to 295 bytes a connection there, and from 292 to 277 in `full`, by the `cost` example. To close a ledger sooner would change counts, and was not tried. The files' gap was not traced.
