@@ -31,4 +31,6 @@
 
 **The worst gaps are at connections that several taps see.** The [ledger](identity.md) opens at a handshake or a join, and a short or slow connection never gets past it.
 In the run with slow connections, 78% of the directions with vantages had one open, of about 770 bytes, and a profile of `nat` puts the excess in the general path, to which a ledger sends every packet.
-Giving its lanes and layers no spare room took the heap from 332 to 295 bytes a connection there, and from 292 to 277 in `full`, by the `cost` example. To close a ledger sooner would change counts, and was not tried. The files' gap was not traced.
+Giving its lanes and layers no spare room took the heap from 332 to 295 bytes a connection there, and from 292 to 277 in `full`, by the `cost` example. To close a ledger sooner would change counts, and was not tried.
+
+The `whole` files are read a second time, to their ends, for the [clocks](one-clock-estimator.md): 818 files were opened for 700, and the samples of the clocks' sieve tripled.
