@@ -108,10 +108,13 @@ impl Vantages {
                     if has_own_streams { (own.ack, own.ts_val) } else { (sender.ack, sender.ts_val) };
                 let ts_val = if sender.has(SeenFlags::TIMESTAMPS) { ts_val } else { Timestamp(0) };
                 let newest = Headers::at(stream.next, ack, ts_val, 0);
+                layers.reserve_exact(1);
                 layers.push(Layer { ttl, stream: stream.clone(), newest, ..Layer::default() });
             }
             let layer = layers.iter_mut().rfind(|layer| layer.ttl == ttl)?;
             let next = if own.has_position { own.stream.next } else { stream.next };
+            // The tap that is joining may be the second.
+            layer.branches.reserve_exact(1 + usize::from(layer.branches.is_empty()));
             layer.branches.push(Branch {
                 tap: own.tap,
                 next,
@@ -146,6 +149,7 @@ impl Vantages {
         if at == layers.len() {
             let start = sender.stream.start + u32::from(sender.has(SeenFlags::ANY_SYN));
             let newest = Headers::at(start, segment.ack(), Timestamp(0), 0);
+            layers.reserve_exact(1);
             layers.push(Layer { ttl: segment.ttl, stream: Stream::at(start), newest, ..Layer::default() });
         }
         handshake.iter().for_each(|own| layers[at].take_in(own));

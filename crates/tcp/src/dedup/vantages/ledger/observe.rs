@@ -194,9 +194,9 @@ impl Vantages {
                 ..Lane::default()
             }
         };
-        let lanes = Vec::from_iter(
-            self.list.iter().enumerate().filter(|(_, own)| own.active).take(MAX_LANES).map(lane),
-        );
+        // A slow connection keeps its ledger for long, so it gets no room to spare.
+        let mut lanes = Vec::with_capacity(self.list.len().min(MAX_LANES));
+        lanes.extend(self.list.iter().enumerate().filter(|(_, own)| own.active).take(MAX_LANES).map(lane));
         let ts_val = if sender.has(SeenFlags::TIMESTAMPS) { sender.ts_val } else { Timestamp(0) };
         // After reordering, the latest IP ID need not be the highest.
         let ip_id = if sender.stream.counters().reordered > 0 { 0 } else { sender.fingerprint.ip_id };
