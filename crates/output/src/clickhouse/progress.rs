@@ -38,6 +38,9 @@ pub struct Statement {
     pub progress: Progress,
     /// The minute before which records had left the sink when the shipper began.
     pub gone_before: Option<u64>,
+    /// The shipper leaves out the files that end before this minute.
+    #[serde(default)]
+    pub from_minute: u64,
     /// The lists of blocks, by the day of their files.
     pub lists: BTreeMap<u64, BlockList>,
 }

@@ -70,10 +70,10 @@ pub async fn of_search(
                 let lack = lack(client, table, (&sink_id, &statement), filter.covered(is_joined)).await?;
                 problem = lack.map(|text| Problem { location: location.clone(), text });
             }
-            let gone = statement
-                .gone_before
-                .filter(|&minute| filter.covered(is_joined).start < minute_start(minute));
-            notes.extend(gone.map(|minute| lead.clone() + &gone_note(minute)));
+            let is_asked = |&minute: &u64| filter.covered(is_joined).start < minute_start(minute);
+            let gone = statement.gone_before.filter(is_asked).map(gone_note);
+            let left_out = Some(statement.from_minute).filter(is_asked).map(left_out_note);
+            notes.extend(gone.or(left_out).map(|note| lead.clone() + &note));
             stated = Stated::Progress { progress: statement.progress, age };
         }
         let verdict = Evidence { writer: Writer::Shipper, location, stated }.of_search(filter, is_joined);
@@ -87,6 +87,11 @@ pub async fn of_search(
 pub fn gone_note(minute: u64) -> String {
     let time = minutes_text(minute..minute + 1);
     format!("Records from before {time} had left the sink when the shipper began, and may be missing.")
+}
+
+fn left_out_note(minute: u64) -> String {
+    let time = minutes_text(minute..minute + 1);
+    format!("Records from before {time} were left out by the shipper's --from, and may be missing.")
 }
 
 /// What to say of a table that has more rows of these `times` than were sent.

@@ -256,6 +256,7 @@ impl Shipper {
             name: &self.name,
             stock,
             gone_before,
+            from_minute: steps.registration.from_minute,
             backlog: Backlog::new(cursor, &steps.registration, &steps.sightings),
             single_pass: (!self.options.follows).then(SystemTime::now),
             is_refilling: self.options.cure == Some(Cure::Refill),

@@ -32,6 +32,7 @@ pub struct Stater<'a> {
     pub stock: &'a Stock<'a>,
     /// See [`Statement::gone_before`].
     pub gone_before: Option<u64>,
+    pub from_minute: u64,
     pub backlog: Backlog<'a>,
     /// The start of a single pass, which answers for all earlier files and no later one.
     pub single_pass: Option<SystemTime>,
@@ -143,6 +144,7 @@ impl Stater<'_> {
             sink: self.cursor.sink().address().into(),
             progress: Progress { pace: progress.pace.max(best), ..progress },
             gone_before: self.gone_before,
+            from_minute: self.from_minute,
             lists: lists.unwrap_or_default(),
         };
         self.table.state(&self.stock.sink_id, as_of, &statement).await

@@ -89,3 +89,14 @@ fn the_console_gives_up_on_a_server_that_has_stopped_answering() {
         "{answer}"
     );
 }
+
+#[test]
+fn a_search_says_so_if_its_range_begins_before_the_shippers_start() {
+    let Some(mut rig) = Rig::start() else { return };
+    (1..3).for_each(|day| rig.add_day(day));
+    succeed(&mut rig.ship("--once --from 2026-01-03"));
+    let is_noted = |range| succeed(&mut rig.search(range)).contains("before 2026-01-03 00:00 were left out");
+    assert_eq!(["", "--to 2026-01-03", "--from 2026-01-03"].map(is_noted), [true, true, false]);
+    succeed(&mut rig.ship("--once --from 2026-01-02"));
+    assert!(!is_noted("--from 2026-01-02") && rig.rows() == 6);
+}
