@@ -94,3 +94,21 @@ A clock that comes back within a second or two is neither corrected nor a trend.
 An independent check (a model) set a live tap's clock back by 5 ms for 2 s. Nothing was null, and 86 of 1,861 server round trips were off by over 1 ms. The levels are smoothed over 10 s, so that a queue
 does not pass for a clock, and that hid it. The leader now gives the last 48 s of copies to the search that files already had. A run of early copies must have both begun and ended there:
 without the first, a clock that was wrong from the start passed for one that had come back. In a file, the same excursion was corrected, and then not searched for, so five records kept a wrong `rtt_min_us`.
+
+## Routes that take turns
+
+In 3 of 2,700 seeds the leader found a step in clocks that stood still. All copies between two taps are one series, but routes between them take different times. With a connection or two in each level,
+the way there took a slower route twice just as the way back took a faster one.
+
+A model of that has five routes of 1 to 12 ms, and 0.2 to 2 connections a second for 70 s. The true moves have one route and 1 to 4 connections a second, and must be found within 14 s of their start.
+A *stray* is a level that does not follow.
+
+| The copies must follow on each side of the move in | False, of 100,000 | A step of 3 ms, of 1,000 | With queues | A slew of 5 ms in 5 s | The step with five routes |
+|---|--:|--:|--:|--:|--:|
+| one level, as before | 1,739 | 1,000 | 1,000 | 1,000 | 438 |
+| three | 64 | 993 | 991 | 973 | 363 |
+| four | 16 | 939 | 915 | 801 | 263 |
+| **three, and one for each stray** | 9 | 988 | 970 | 969 | 199 |
+
+A drift was always found. Asking that both ways move by exactly as much removed only a third of the false ones, since two routes can swap, and it lost an eighth of the drifts.
+Only the series of copies is asked for more, and only while it has under 128 delays. It abstains until then, so a long connection's own answers can still decide.

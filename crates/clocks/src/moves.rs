@@ -25,8 +25,13 @@ const LEAST_MOVE: SignedMicros = ClockMove::HARMLESS.signed();
 const ABOVE_NOISE: i64 = 10;
 /// Another series agrees if its move differs by at most one part in so many.
 const AGREEMENT: i64 = 5;
+/// With fewer delays than this, a level of [`COPIES`] may be that of one connection's route.
+const FEW_COPIES: usize = 4 * PARTS;
+/// So many of those levels must follow on each side of a move, and one more for each that does not follow. Routes that take
+/// different times can take turns just as if a clock had stepped.
+const LEAST_WITNESSES: usize = 3;
 
-/// The series of all connections' copies, which take the same time.
+/// The series of all connections' copies, most of which take the same time.
 pub(crate) const COPIES: u32 = 0;
 
 /// From one tap to another, by the [series](crate::sieve::series) of numbers that they were matched by.
@@ -100,7 +105,7 @@ impl Delays {
         for (&(from, to), forth) in &self.0 {
             let Some(back) = self.0.get(&(to, from)) else { continue };
             for trend in forth.values().filter_map(|series| Trend::of(series)) {
-                if trend.is_shared_by(back.values(), -1) && trend.is_shared_by(forth.values(), 1) {
+                if trend.is_shared_by(back, -1) && trend.is_shared_by(forth, 1) {
                     found.entry((from.min(to), from.max(to))).or_default().extend(trend.moves());
                 }
             }
@@ -174,7 +179,7 @@ impl Trend {
             let mut around = Vec::from_iter(known[at - reach..=at + reach].iter().map(|&(level, _)| level));
             *level = *around.select_nth_unstable(reach).1;
         }
-        trend.is_followed_by(&trend.levels, 1).map(|_| trend)
+        trend.is_followed_by(&trend.levels, 1, false).map(|_| trend)
     }
 
     /// A connection's other direction may begin a little earlier, and end later.
@@ -190,8 +195,9 @@ impl Trend {
         levels
     }
 
-    /// Whether `other` moves just as it does, times `sign`. `None` if it does not move in the parts that both have.
-    fn is_followed_by(&self, other: &Levels, sign: i64) -> Option<bool> {
+    /// Whether `other` moves just as it does, times `sign`. `None` if it does not move in the parts that both have, or if
+    /// `other` `mixes_routes` and may follow by chance.
+    fn is_followed_by(&self, other: &Levels, sign: i64, mixes_routes: bool) -> Option<bool> {
         let both = self.levels.iter().zip(other).filter_map(|(own, other)| Some(((*own)?.0, (*other)?.0)));
         let mut both = Vec::from_iter(both);
         both.sort_unstable();
@@ -199,25 +205,33 @@ impl Trend {
         let apart = Vec::from_iter(both.iter().map(|&(own, other)| other * sign - own));
         let usual = *apart.clone().select_nth_unstable(both.len() / 2).1;
         let follows = Vec::from_iter(apart.iter().map(|&apart| (apart - usual).abs() <= widest / AGREEMENT));
-        // Standing still must not pass for following a trend that mostly does.
-        let ends = [both[0].0, both[0].0 + widest].map(|end| {
+        let followers = |end: SignedMicros, reach: SignedMicros| {
             both.iter()
                 .zip(&follows)
-                .any(|(both, &follows)| follows && (both.0 - end).abs() <= widest / AGREEMENT)
-        });
-        let is_close = 4 * follows.iter().filter(|&&follows| follows).count() >= 3 * follows.len();
-        (widest >= LEAST_MOVE.max(self.noise * ABOVE_NOISE)).then_some(is_close && ends == [true; 2])
+                .filter(|&(both, &follows)| follows && (both.0 - end).abs() <= reach)
+                .count()
+        };
+        let (ends, strays) = ([both[0].0, both[0].0 + widest], follows.iter().filter(|&&own| !own).count());
+        // Standing still must not pass for following a trend that mostly does.
+        let is_close =
+            4 * strays <= follows.len() && ends.iter().all(|&end| followers(end, widest / AGREEMENT) > 0);
+        let may_be_chance = mixes_routes
+            && is_close
+            && ends.iter().any(|&end| followers(end, widest / 2) < LEAST_WITNESSES + strays);
+        (widest >= LEAST_MOVE.max(self.noise * ABOVE_NOISE) && !may_be_chance).then_some(is_close)
     }
 
     /// Whether most of the series that can tell follow it.
-    fn is_shared_by<'a>(&self, others: impl Iterator<Item = &'a Vec<Delay>>, sign: i64) -> bool {
+    fn is_shared_by(&self, others: &BTreeMap<u32, Vec<Delay>>, sign: i64) -> bool {
         // A short one may lie in two parts, and see next to nothing of the move between them.
         let is_long = |levels: &Levels| {
             let mut times = levels.iter().flatten().map(|&(_, time)| time);
             times.next().zip(times.next_back()).is_some_and(|(first, last)| last - first >= 2 * self.part)
         };
-        let long = others.map(|other| self.levels_of(other)).filter(is_long);
-        let votes = long.filter_map(|levels| self.is_followed_by(&levels, sign));
+        let votes = others.iter().filter_map(|(&name, other)| {
+            let levels = Some(self.levels_of(other)).filter(is_long)?;
+            self.is_followed_by(&levels, sign, name == COPIES && other.len() < FEW_COPIES)
+        });
         votes.map(|follows| if follows { 1 } else { -1 }).sum::<i64>() > 0
     }
 

@@ -32,7 +32,12 @@ impl World<'_> {
         };
         let own = &self.agents[index].capture;
         let due = workload.frames[tap][own.next_frame..].iter().take_while(|frame| frame.time < shown_until);
-        let (lost, kept): (Vec<_>, Vec<_>) = due.partition(|frame| capture.loses(steady(frame.time)));
+        let first_frame = |from: SteadyTime| {
+            let frames = &workload.frames[tap];
+            steady(frames[frames.partition_point(|frame| frame.time < self.capture_time(from))].time)
+        };
+        let (lost, kept): (Vec<_>, Vec<_>) =
+            due.partition(|frame| capture.loses(steady(frame.time), first_frame));
         let kept =
             Vec::from_iter(kept.iter().map(|frame| Frame { time: stamp(frame.time), ..frame.borrow() }));
         let (began, wall) = (stamp(own.began), now.wall.as_capture());

@@ -186,9 +186,13 @@ fn the_rarest_seed_marks_no_record_without_need() {
 }
 
 #[test]
-#[should_panic(expected = "SilentlyWrong")]
 fn no_round_trip_is_null_while_the_taps_clocks_stand_still() {
-    check([7_650_638].into_iter());
+    check([7_650_638, 7_650_639, 3_640_117].into_iter());
+}
+
+#[test]
+fn a_pipe_that_stalls_on_an_idle_link_loses_nothing_until_it_holds_a_frame() {
+    check([7_640_149].into_iter());
 }
 
 #[test]

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use super::{Kind, Scenario, clocks};
 use crate::time::{RandomTimes, at};
 
-/// A tool's own buffer overflows once it has been stalled for this long.
+/// A stalled tool's own buffer overflows this long after it has taken its first frame.
 const BUFFERED: Micros = Micros::from_secs(3);
 
 /// How one tap gets its frames.
@@ -50,9 +50,11 @@ impl Capture {
         self.faults.iter().find(|(span, _)| span.contains(&time)).map(|&(_, fault)| fault)
     }
 
-    pub fn loses(&self, time: SteadyTime) -> bool {
+    /// Whether the frame at `time` is lost. `first_frame` gives the time of the tap's first frame from some time on.
+    pub fn loses(&self, time: SteadyTime, first_frame: impl Fn(SteadyTime) -> SteadyTime) -> bool {
         let loses = |(span, fault): &(Range<_>, _)| {
-            span.contains(&time) && (*fault != CaptureFault::Stalls || time >= span.start + BUFFERED)
+            span.contains(&time)
+                && (*fault != CaptureFault::Stalls || time >= first_frame(span.start) + BUFFERED)
         };
         self.faults.iter().any(loses)
     }
