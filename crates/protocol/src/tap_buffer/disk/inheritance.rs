@@ -51,6 +51,12 @@ impl TapBuffer {
         }
     }
 
+    /// Whether no node has ever welcomed it, and none is in reach.
+    pub(super) fn has_begun_in_outage(&self) -> bool {
+        self.sessions.iter().all(Option::is_none)
+            && self.disk.inheritance.as_ref().is_some_and(|own| own.ready_at.is_none())
+    }
+
     /// Whether the shards should wait for this tap's list. If they are punctual, they are past most of it.
     pub(in crate::tap_buffer) fn is_cluster_behind(&self) -> bool {
         self.committed() + BACKLOG < self.captured
@@ -88,7 +94,7 @@ impl TapBuffer {
     fn inherit(&mut self, mut left: Vec<(BatchId, Note)>, is_late: bool) {
         let cluster = self.roster.cluster();
         let may_send = |note: &Note| !is_late && note.cluster.is_none_or(|own| Some(own) == cluster);
-        let began = self.yield_first_step(left.iter().filter(|(_, note)| may_send(note)));
+        let began = self.yield_first_steps(left.iter().filter(|(_, note)| may_send(note)));
         let mut answered = vec![CaptureTime::ZERO; self.queues.len()];
         for (_, note) in left.iter().filter(|(_, note)| may_send(note)) {
             answered.iter_mut().zip(note.shards()).for_each(|(time, own)| *time = own.committed.max(*time));
@@ -130,11 +136,24 @@ impl TapBuffer {
         self.note_settled();
     }
 
-    /// An agent begins somewhere within a step. It leaves that step to an earlier one if that has all of it, or it has no
-    /// packet there itself.
-    /// Returns from when on it sends its own batches.
-    fn yield_first_step<'a>(&mut self, mut left: impl Iterator<Item = &'a (BatchId, Note)>) -> CaptureTime {
-        let from = self.lead_in.expect("it was ready");
+    /// An agent begins somewhere within a step, and may vouch only for later ones. Returns from when on it sends its own batches.
+    fn yield_first_steps<'a>(
+        &mut self,
+        left: impl Iterator<Item = &'a (BatchId, Note)> + Clone,
+    ) -> CaptureTime {
+        let mut from = self.lead_in.expect("it was ready");
+        while self.yield_step(from, left.clone()) {
+            from += self.hello.step;
+        }
+        from
+    }
+
+    /// Leaves a step that begins in a gap to an earlier agent, if that has all of it, or this one has no packet there.
+    fn yield_step<'a>(
+        &mut self,
+        from: CaptureTime,
+        mut left: impl Iterator<Item = &'a (BatchId, Note)>,
+    ) -> bool {
         let to = from + self.hello.step;
         let is_whole =
             |note: &Note| self.is_on_time(note) && note.shards().all(|own| own.gaps.iter().next().is_none());
@@ -144,7 +163,7 @@ impl TapBuffer {
             || !self.queues.iter().all(|queue| queue.gaps.contains(from))
             || !left.any(|(id, note)| id.from <= from && id.to == to && (is_empty || is_whole(note)))
         {
-            return from;
+            return false;
         }
         self.release_overlap(from..to, false);
         if self.disk.stored.contains_key(&to) {
@@ -154,7 +173,7 @@ impl TapBuffer {
         if self.disk.unwritten.front().is_some_and(|own| own.batch.to == to) {
             self.disk.pop_unwritten();
         }
-        to
+        true
     }
 
     /// Whether its agent's clock was checked, or is the one that this agent has checked.

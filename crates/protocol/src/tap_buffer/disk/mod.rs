@@ -282,7 +282,8 @@ impl TapBuffer {
             || disk.is_flushing
             || now >= next.pushed_at + WRITE_AFTER
             || self.held_bytes > self.capacity.bytes / 2
-            || self.is_in_outage();
+            || self.is_in_outage()
+            || self.has_begun_in_outage();
         // After a clock was set back, a new file could get the name of one that is yet to be spooled.
         let has_namesake = disk.strays.iter().any(|stray| stray.id == self.id_of(&next.batch));
         if !is_due || has_namesake || now < disk.retry_at {

@@ -59,6 +59,11 @@ fn captured_in_an_outage(buffer: &mut TapBuffer) -> Files {
 /// The next agent begins at second 8. Returns the seconds of the packets that it sends, and those of its gaps.
 fn inherit(mut next: TapBuffer, files: &mut Files) -> (TapBuffer, Vec<u64>, Vec<u64>) {
     next.push(Batch { to: at(8), lossy: true, ..Batch::default() }, SteadyTime::ZERO);
+    deliver(next, files)
+}
+
+/// The same for an agent that has captured up to second 8.
+fn deliver(mut next: TapBuffer, files: &mut Files) -> (TapBuffer, Vec<u64>, Vec<u64>) {
     next.handle_connected(0);
     next.hear(0, welcome(true));
     let (mut packets, mut gaps, mut committed) = (Vec::new(), Spans::default(), at(1));
@@ -96,6 +101,36 @@ fn batches_on_a_clock_that_nothing_has_checked_are_whole_only_if_the_next_agent_
         assert_eq!((packets, gaps), (vec![1, 2, 3, 4], Vec::from_iter(if is_whole { 5..8 } else { 1..8 })));
         assert_eq!((next.counters().counted, next.counters().pending, files.len()), (4, 0, 0));
     }
+}
+
+#[test]
+fn a_second_agent_leaves_all_the_steps_of_its_start_to_one_that_has_them_whole() {
+    let (mut files, mut next) = (captured_in_an_outage(&mut agent(1, 7, BOOT)), agent(2, 7, BOOT));
+    for second in 2..=8 {
+        let from = if second == 2 { CaptureTime::ZERO } else { at(second - 1) };
+        next.push(Batch { from, to: at(second), lossy: second <= 4, ..Batch::default() }, SteadyTime::ZERO);
+    }
+    let (_, packets, gaps) = deliver(next, &mut files);
+    assert_eq!((packets, gaps), (vec![1, 2, 3], vec![4]), "only the instant at which they meet is in doubt");
+}
+
+#[test]
+fn an_agent_that_no_node_has_welcomed_yet_writes_its_first_batch_at_once() {
+    let writes_at_once = |is_welcome| {
+        let mut buffer = agent(1, 7, BOOT);
+        if is_welcome {
+            buffer.handle_connected(0);
+            buffer.hear(0, welcome(false));
+        }
+        push(&mut buffer, 1);
+        let mut job = buffer.poll_disk(true, SteadyTime::ZERO);
+        if matches!(job, Some(DiskJob::List)) {
+            buffer.handle_listed(Some(Vec::new()), SteadyTime::ZERO);
+            job = buffer.poll_disk(true, SteadyTime::ZERO);
+        }
+        matches!(job, Some(DiskJob::Write(_)))
+    };
+    assert_eq!([false, true].map(writes_at_once), [true, false]);
 }
 
 #[test]
