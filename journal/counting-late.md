@@ -136,8 +136,50 @@ With changing timeouts it was 1,573 in 238,000.
 | Late packets met the timeouts of the time at which they came | They meet those of their own time |
 
 Afterwards it was 0 in 331,000. With changing timeouts 158 in 142,000 differed. Nearly all of those that were read are one handshake that the other run splits at a silence.
-The rest had two first pieces exported before the packets came that tie them, with a `resume-window` of 10 s or none. Nothing can take a record back.
+The rest had two first pieces exported before the packets came that tie them, with a `resume-window` of 10 s or none. That [happens with the defaults too](#two-records-that-have-both-left).
 A punctual segment could instead resume any closed connection of a tap that owes time. But if no late packet then comes, its record would differ without need.
+
+### Two records that have both left
+
+A connection is picked up midway, with one direction at each of two taps and numbers that are apart. The packet that ties the two is at a tap that stalls for 19 s, so both records leave first.
+Twenty such connections gave 40 joined rows, with default settings. 0.8.0 gave 20. The generator's connections acknowledge each other at once, so no seed had one.
+
+Readers had not lost the rule by which 0.8.0 joined such *halves*: a later piece of the older record begins where the younger ends. The tracker no longer wrote that piece.
+
+| Option | Why |
+|---|---|
+| A column that names a second first piece | It would join any two records. But every reader, view, table and shipper would have to learn it |
+| Let readers join any record whose numbers a piece carries on | A firewall that shifts the server's numbers gives two records with the same client's numbers. 0.8.0's files would read differently |
+| **Write 0.8.0's piece** | No reader changes. It joins only if the younger record is `one_way` |
+
+That piece's `last_seen` is no earlier than the half's, since the rule asks for it. So it can be the time of a packet in the other record. Both counts are taken back, and one is booked.
+A late segment ties two halves as a punctual one does: it continues one and answers the other. Their ends need not touch.
+
+`scattered_packets_of_which_some_are_late_make_no_more_connections` with `SEEDS=600` has 59,630 sparse connections. A third of their packets pass a tap that stalls, and a third pass none.
+
+| With each change added | Keys with more connections than without the stall |
+|---|--:|
+| Halves are united | 41 |
+| A key with a piece of late packets stays on the late path, and a side that only closed pieces saw may skip bytes | 6 |
+| A piece that follows another connection adopts the direction that only that one saw | 3 |
+
+Those three skip bytes that no tap saw, beside a record with both directions. Another 58 keys have fewer connections than the run without a stall, which is nearer to the truth.
+Readers also join a half that an eviction has split off, if its numbers happen to meet a piece's. The reports still count that one by itself, as seed 4001513 shows.
+
+### Late records in an upgrade
+
+`status` was listed as not counting the records that an upgrade from 0.8.0 makes late. No script was kept. We upgraded real clusters of three nodes, and held `status` against the times at which the files appeared.
+
+| Nodes down | Agents | Late by the files | By `status` |
+|--:|---|--:|--:|
+| 20 s | Generated taps, whose successors start 6 s or 1 s before | 34; 264 | 34; 264 |
+| 6; 20; 20 s | On interfaces. In the last, the successors start 25 s before | 0; 592; 737 | 0; 592; 737 |
+| 20; 15; 15 s | Killed, and started with the nodes, or 8 or 30 s after | 352; 316; 501 | 352; 316; 501 |
+| 15 s | The same, and the new nodes are killed after 4 s | 315 | 315 |
+| 10; 3 s | One is stopped 16 or 8 s before | 292; 55 | 292; 55 |
+| 2; 20 s | One is cut off 10 or 16 s before | 5; 487 | 5; 463 |
+
+The last 24 took 30.2 s by a clock that looked every 0.15 s and began at their batch's end, not at its sealing. The worst delays agreed within 0.2 s in every run.
 
 ## Memory
 
@@ -184,9 +226,9 @@ Release builds, with two of these clusters on four cores of a shared machine. Ea
 | Check | Build | Result |
 |---|---|---|
 | The fault test | 13c51d89 | 138 of 138. On 32da3c22, `overload` had failed twice and `site-20s-follower` once |
-| 150 new seeds of each of 8 families, and 1,500 more of the eighth, without `checked` | 13c51d89 | 4 of 2,700 failed. Three have round trips that are null without need, and one is [a fault of the model](known-bugs.md#seen-once-or-suspected) |
+| 150 new seeds of each of 8 families, and 1,500 more of the eighth, without `checked` | 13c51d89 | 4 of 2,700 failed. Three have round trips that are null without need, and one is a fault of the model, whose stalled pipe overflowed although it held no frame. [Both are mended](one-clock-estimator.md#routes-that-take-turns) |
 | Upgrades from 0.8.0 | 13c51d89 | Both pass |
 | 106 scripts of earlier bugs | ecdecee0 | 92 pass, and 10 fail in their set-up. Of the other four, slow reads are a known issue, Kafka's quota timed out as before, and one counts traffic that is now rightly left out after a gap of a day |
 
 The fourth is a fault of counting late, with default settings, on 32da3c22 too. Twenty connections that had begun earlier showed one direction at each of two taps, and the packet that tied them was cut off for 19 s.
-They gave 40 partial rows. 0.8.0 joined such halves when it read them.
+They gave 40 partial rows. That is [mended](#two-records-that-have-both-left).

@@ -8,7 +8,7 @@ use ipnet::{IpNet, Ipv6Net};
 /// The lengths that a NAT64's prefix can have (RFC 6052, section 2.2), the commonest first.
 pub const NAT64_LENGTHS: [u8; 6] = [96, 64, 56, 48, 40, 32];
 
-/// `docs/nat.md` defines the fields.
+/// `docs/record.md` defines the fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Nat {
     pub name: String,

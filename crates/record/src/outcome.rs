@@ -27,13 +27,18 @@ impl HandshakeOutcome {
             // In version 1, every piece that has a SYN says how far the handshake got.
             seen => seen,
         };
-        let taps = [(&self.taps[0], &piece.c2s.taps), (&self.taps[1], &piece.s2c.taps)].map(|(old, new)| {
-            let mut taps: Taps = old.iter().chain(new).copied().collect();
+        self.with(handshake, piece.path, [&piece.c2s.taps, &piece.s2c.taps])
+    }
+
+    /// With another `handshake`, and with further packets that have this `path` and these `taps`.
+    pub fn with(&self, handshake: Handshake, path: Path, taps: [&Taps; 2]) -> HandshakeOutcome {
+        let taps = [0, 1].map(|direction| {
+            let mut taps: Taps = self.taps[direction].iter().chain(taps[direction]).copied().collect();
             taps.sort_unstable();
             taps.dedup();
             taps
         });
-        let path = Path::of(&taps[0], &taps[1], self.path != Path::NoReply || piece.path != Path::NoReply);
+        let path = Path::of(&taps[0], &taps[1], self.path != Path::NoReply || path != Path::NoReply);
         HandshakeOutcome { handshake, path, taps }
     }
 }

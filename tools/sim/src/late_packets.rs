@@ -5,15 +5,16 @@
 use std::collections::BTreeSet;
 
 use crosstap_export::decode_records;
+use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side};
 use crosstap_protocol::admin::SettingsChange;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{PartialReason, PartialScope, Record};
 use crosstap_timing::{CaptureTime, Micros, SECOND, SteadyTime};
-use crosstap_verify::is_behind;
+use crosstap_verify::{connections, is_behind};
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
-use crate::time::at;
+use crate::time::{TRAFFIC_STARTS, at};
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -52,8 +53,12 @@ fn play(scenario: &Scenario) -> Run {
 
 #[track_caller]
 fn play_with(scenario: &Scenario, script: impl FnOnce(&mut World)) -> Run {
-    let workload = Workload::new(scenario);
-    let mut world = World::new(scenario, &workload, false);
+    play_workload(scenario, &Workload::new(scenario), script)
+}
+
+#[track_caller]
+fn play_workload(scenario: &Scenario, workload: &Workload, script: impl FnOnce(&mut World)) -> Run {
+    let mut world = World::new(scenario, workload, false);
     script(&mut world);
     if let Err(violation) = world.run().and_then(|()| check::promises(&mut world)) {
         panic!("{violation:?} after {:?}", scenario.faults);
@@ -188,6 +193,25 @@ fn a_connection_whose_first_piece_closes_in_a_stall_counts_once() {
     let run = with_short_timeout(&[stall()]);
     assert!(run.count(|record| is_behind(record) && record.resumed_from.is_some()) > 10);
     assert!(!run.has_refused);
+}
+
+/// Each direction is picked up at a tap of its own, with numbers apart. Both records leave before the stall ends.
+#[test]
+fn a_connection_whose_two_directions_only_a_late_packet_ties_together_counts_once() {
+    let scenario = scenario(&[stall()]);
+    let start = Workload::new(&scenario).start - (TRAFFIC_STARTS - SteadyTime::ZERO);
+    let [client, server] = ["192.0.2.1:40000", "192.0.2.2:443"].map(|end| end.parse().unwrap());
+    let key = FlowKey::of(client, server).unwrap().0;
+    let packets = [(1, 16, Side::Low, 0, 0), (2, 17, Side::High, 3000, 3000), (0, 32, Side::Low, 3000, 3100)];
+    let packets = packets.map(|(tap, second, sender, seq, ack)| {
+        let time = start + second * SECOND;
+        let segment = Segment { time, sender, seq, ack, len: 100, flags: Flags::ACK, ..Segment::default() };
+        (tap, Packet { key, segment })
+    });
+    let run = play_workload(&scenario, &Workload::with_packets(&scenario, &packets), |_| {});
+    let pieces = Vec::from_iter(run.records.iter().filter(|record| record.server == server));
+    assert_eq!(pieces.iter().filter(|piece| piece.resumed_from.is_none()).count(), 2);
+    assert_eq!(connections(pieces).len(), 1);
 }
 
 #[test]

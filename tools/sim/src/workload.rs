@@ -1,7 +1,7 @@
 //! The taps' batches.
 
 use crosstap_export::Labels;
-use crosstap_packet::{Frame, Parser};
+use crosstap_packet::{Frame, Packet, Parser};
 use crosstap_slice::{Batch, Batcher, Sharding};
 use crosstap_timing::CaptureTime;
 use crosstap_traffic::{Block, Profile, Traffic};
@@ -36,10 +36,15 @@ impl OwnedFrame {
 
 impl Workload {
     pub fn new(scenario: &Scenario) -> Workload {
+        Workload::with_packets(scenario, &[])
+    }
+
+    /// The batches also get these packets, each with its tap. They are in time order.
+    pub fn with_packets(scenario: &Scenario, packets: &[(usize, Packet)]) -> Workload {
         let profile: Profile = scenario.profile.parse().expect("scenarios have valid profiles");
         let traffic = Traffic::new(&profile);
         let batches: Vec<_> =
-            (0..scenario.taps).map(|tap| batch(scenario, &profile, &traffic, tap)).collect();
+            (0..scenario.taps).map(|tap| batch(scenario, &profile, &traffic, (tap, packets))).collect();
         let frames = (0..scenario.taps)
             .map(|tap| if scenario.captures_frames() { frames(&traffic, tap) } else { Vec::new() });
         let (start, end) = (profile.start(), profile.end());
@@ -68,19 +73,29 @@ pub fn frames(traffic: &Traffic, tap: usize) -> Vec<OwnedFrame> {
     frames
 }
 
-fn batch(scenario: &Scenario, profile: &Profile, traffic: &Traffic, tap: usize) -> Vec<Batch> {
+fn batch(
+    scenario: &Scenario,
+    profile: &Profile,
+    traffic: &Traffic,
+    (tap, packets): (usize, &[(usize, Packet)]),
+) -> Vec<Batch> {
     let step = scenario.layout.step;
     let mut batcher = Batcher::new(Sharding::new(HASH_KEY, scenario.layout.shards), step);
     let (mut source, mut block, mut parser) = (traffic.tap(tap), Block::default(), Parser::default());
     let mut next_step = profile.start();
+    let mut push = |packet: &Packet| {
+        while next_step <= packet.segment.time {
+            batcher.advance(next_step);
+            next_step += step;
+        }
+        batcher.push(packet);
+    };
+    let mut packets = packets.iter().filter(|own| own.0 == tap).map(|own| &own.1).peekable();
     loop {
         let more = source.fill(&mut block);
         for frame in block.frames() {
-            while next_step <= frame.time {
-                batcher.advance(next_step);
-                next_step += step;
-            }
-            batcher.push(&parser.parse(&frame).expect("generated frames are TCP"));
+            std::iter::from_fn(|| packets.next_if(|own| own.segment.time < frame.time)).for_each(&mut push);
+            push(&parser.parse(&frame).expect("generated frames are TCP"));
         }
         if !more {
             break;

@@ -1,10 +1,11 @@
 //! Sorts records into connections by the manual's rules, without the product's code for that.
 
-use crosstap_record::{Direction, Handshake, Inferred, Record, Traffic};
+use crosstap_record::PartialReason::{AfterEviction, Evicted};
+use crosstap_record::{Direction, Handshake, Inferred, Path, Record, Traffic};
 use crosstap_timing::CaptureTime;
 
 use crate::entry::key_of;
-use crate::is_hurt;
+use crate::{is_behind, is_hurt};
 
 /// Each connection's pieces.
 pub fn connections<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Vec<&'a Record>> {
@@ -15,7 +16,31 @@ pub fn connections<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Vec
     let follows = |a: &&Record, b: &&Record| {
         (key_of(a), Some(origin(a)), a.client_isn) == (key_of(b), b.resumed_from, b.client_isn)
     };
-    records.chunk_by(follows).map(<[_]>::to_vec).collect()
+    let mut all: Vec<Vec<&Record>> = Vec::new();
+    for pieces in records.chunk_by(follows) {
+        let on_key = all.iter_mut().rev().take_while(|older| key_of(older[0]) == key_of(pieces[0]));
+        let takes_over = |piece: &&Record| pieces.iter().any(|half| carries_on(piece, half));
+        match on_key.filter(|older| older.iter().any(takes_over)).last() {
+            Some(older) => older.extend(pieces),
+            None => all.push(pieces.to_vec()),
+        }
+    }
+    all
+}
+
+/// Whether an older connection's later `piece` shows that a record of one direction was a half of it. One that an
+/// eviction has split off is counted by itself, whatever its numbers.
+fn carries_on(piece: &Record, half: &Record) -> bool {
+    let begins_at_its_end = |(new, old): (&Direction, &Direction)| {
+        old.sightings > 0 && old.last_seq.is_some() && new.first_seq == old.last_seq
+    };
+    piece.resumed_from.is_some()
+        && is_behind(piece)
+        && is_behind(half)
+        && half.path == Path::OneWay
+        && !half.partial_reasons.iter().any(|reason| matches!(reason, Evicted | AfterEviction))
+        && piece.last_seen >= half.last_seen
+        && by_endpoint(piece).into_iter().zip(by_endpoint(half)).any(begins_at_its_end)
 }
 
 pub(crate) fn origin(record: &Record) -> CaptureTime {

@@ -8,7 +8,7 @@ use crosstap_record::{
     Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, PartialScope, Path, Record, Standing,
     TapOrder, TrackerOutput, Traffic,
 };
-use crosstap_tcp::Connection;
+use crosstap_tcp::{Connection, EarlierCount};
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 use super::baseline::Baseline;
@@ -151,6 +151,35 @@ pub(super) fn move_to(
     take_back(&blank, outcome, (standing, false), out);
     let counted = Some(standing.apply(Opening::untimed(outcome.handshake, outcome.path)));
     out.book(&Booking { time, taps, scope: standing.scope, counted, ..blank });
+}
+
+/// A later piece, its record, and what it has booked.
+pub(super) type BookedPiece<'a> = (&'a Full, &'a Record, (Counted, Option<&'a Baseline>));
+
+/// Replaces the counts of two later pieces with one, which has the older connection's roles and the taps of both.
+#[cold]
+pub(super) fn unite(mut both: [BookedPiece; 2], out: &mut dyn TrackerOutput) -> Option<EarlierCount> {
+    both.sort_by_key(|(_, record, _)| record.resumed_from);
+    let [older, younger] = both.map(|(conn, record, (counted, baseline))| {
+        let blank = Booking { time: conn.connection.began(), ..Booking::blank(record) };
+        Some((standing_count(conn, counted, baseline)?, blank))
+    });
+    let [((old, stood), blank), ((half, half_stood), half_blank)] = [older?, younger?];
+    let tries = both[0].0.connection.count().filter(|_| old.handshake.is_pending());
+    take_back(&blank, old, (stood, false), out);
+    take_back(&half_blank, half, (half_stood, false), out);
+    let turn = usize::from(blank.client != half_blank.client);
+    let outcome = old.with(old.handshake, half.path, [&half.taps[turn], &half.taps[1 - turn]]);
+    let standing =
+        Standing { is_unsure: stood.scope != Some(PartialScope::OwnTaps), ..Standing::of(stood.scope) };
+    out.book(&Booking {
+        time: blank.time.min(half_blank.time),
+        taps: [&outcome.taps[0][..], &outcome.taps[1]],
+        scope: standing.scope,
+        counted: Some(standing.apply(Opening::untimed(outcome.handshake, outcome.path))),
+        ..blank
+    });
+    Some(EarlierCount { standing, outcome, tries: tries.map_or_else(Vec::new, |own| own.tries.clone()) })
 }
 
 /// The standing of a count whose outcome goes from `old` to `new`.

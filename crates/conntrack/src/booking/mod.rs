@@ -316,13 +316,35 @@ impl<'a> Bookkeeper<'a> {
         }
     }
 
-    /// Makes an open first piece a later one of the `closed` connection, whose count then stands for both.
+    /// Makes an open piece a later one of the `closed` connection. One count then stands for both.
     pub fn join<const N: usize>(&mut self, entry: &mut Entry<N, Full>, closed: Full) {
-        self.uncount(entry);
         let mut closed = Entry { key: entry.key, sibling_id: 0, reasons: Default::default(), conn: closed };
-        self.backdate(&mut closed, entry.conn.first_seen());
+        if entry.conn.connection.resumed_from().is_some() {
+            self.unite(entry, &closed);
+        } else {
+            self.uncount(entry);
+            self.backdate(&mut closed, entry.conn.first_seen());
+            entry.conn.connection.follow(&closed.conn.connection, self.time.rules());
+        }
         entry.conn.exposed_since = entry.conn.exposed_since.min(closed.conn.exposed_since);
-        entry.conn.connection.follow(&closed.conn.connection, self.time.rules());
+    }
+
+    /// Joins two connections that have both been counted by earlier pieces.
+    fn unite<const N: usize>(&mut self, entry: &mut Entry<N, Full>, closed: &Entry<N, Full>) {
+        let rules = self.time.rules();
+        let records = [entry.record(rules), closed.record(rules)];
+        let booked = entry.booked(&records[0], self.baselines);
+        let both = [
+            (&entry.conn, &records[0], (entry.reasons.counted(), booked.as_ref())),
+            (&closed.conn, &records[1], (Counted::No, None)),
+        ];
+        let Some(count) = count::unite(both, self.out) else { return };
+        entry.conn.connection.unite(&closed.conn.connection, count, rules);
+        if let Some(booked) = booked {
+            entry.reasons.set_counted(Counted::No);
+            entry.conn.baseline =
+                Some(self.store_baseline(&Baseline { outcome: None, ..booked }, self.time.clock()));
+        }
     }
 
     fn uncount<const N: usize>(&mut self, entry: &mut Entry<N, Full>) {

@@ -1,6 +1,7 @@
 //! Finds the closed connection that a late segment would have joined, so that it begins a later piece and is not counted again.
 
 use crosstap_packet::{Segment, TapId};
+use crosstap_record::PartialReason;
 use crosstap_tcp::{Connection, LateClaim, MAX_RETRY_SILENCE, Rules};
 use crosstap_timing::CaptureTime;
 
@@ -51,18 +52,43 @@ impl Dormant {
         (Some(claim) > rival && !yields).then(|| self.take(hash, place, exposed_since, piece))
     }
 
-    /// Takes out the closed connection on `key` that is the same as an `open` one, as its next piece.
+    /// Takes out the closed connection on `key` that is the same as an `open` one, as its next piece. The key has had late
+    /// packets `since` then.
     pub fn take_same(
         &mut self,
-        (key, hash): (&[u8], u64),
-        open: &Connection,
+        key: (&[u8], u64),
+        (open, since): (&Connection, CaptureTime),
         time: &Timeline,
+    ) -> Option<Full> {
+        self.take_newest(key, since, |piece, has_ended| {
+            can_join(open, piece, time) && are_one([(open, !open.may_go_on()), (piece, has_ended)], time)
+        })
+    }
+
+    /// The same for the one whose direction a late segment ties to that of an `open` one.
+    pub fn take_other_half(
+        &mut self,
+        key: (&[u8], u64),
+        open: &Connection,
+        late: (TapId, &Segment),
+        time: &Timeline,
+    ) -> Option<Full> {
+        self.take_newest(key, late.1.time, |piece, _| {
+            can_join(open, piece, time) && open.is_tied_to(piece, late, time.rules())
+        })
+    }
+
+    /// `is_wanted` gets the piece that would begin at `time`, and whether the connection has ended for good.
+    fn take_newest(
+        &mut self,
+        (key, hash): (&[u8], u64),
+        time: CaptureTime,
+        is_wanted: impl Fn(&Connection, bool) -> bool,
     ) -> Option<Full> {
         let mut found = Vec::new();
         self.find_all(key, hash, |place, entry| {
-            let piece = entry.connection().late_piece(entry.last_seen());
-            let piece = piece
-                .filter(|piece| are_one([(open, !open.may_go_on()), (piece, place.0 == OVERTAKEN)], time));
+            let piece =
+                entry.connection().late_piece(time).filter(|piece| is_wanted(piece, place.0 == OVERTAKEN));
             found.extend(piece.map(|piece| (entry.age_order(), place, entry.exposed_since(), piece)));
         });
         let (_, place, exposed_since, piece) = found.into_iter().max_by_key(|found| found.0)?;
@@ -127,6 +153,22 @@ fn may_back_off(connection: &Connection, time: &Timeline) -> bool {
         idle_timeout: time.deadline(latest).saturating_since(latest),
         ..*time.rules()
     })
+}
+
+/// Whether it began before the piece that it resumes had closed. That one then has `tap_behind`.
+pub(crate) fn is_late_piece(piece: &Connection, time: &Timeline) -> bool {
+    piece.silent_since().is_some_and(|last| time.deadline(last) > piece.first_seen())
+}
+
+/// Whether readers would take an `open` piece and a `closed` connection for one, if they were joined. If both have records
+/// already, the younger must be a half, and have `tap_behind`. What an eviction has split stays apart.
+fn can_join(open: &Connection, closed: &Connection, time: &Timeline) -> bool {
+    let younger = std::cmp::max_by_key(open, closed, |piece| piece.resumed_from());
+    open.resumed_from().is_none()
+        || (is_late_piece(younger, time)
+            && younger.follows_half()
+            && !younger.inherited_reasons().contains(PartialReason::AfterEviction)
+            && open.count().and(closed.count()).is_some())
 }
 
 /// Whether two connections would have been one, had their packets come in order. Each comes with whether it has ended for good.

@@ -8,7 +8,7 @@ use crosstap_packet::{Flags, FlowKey, Side, TapId};
 use crosstap_record::{Handshake, PartialReason, PartialScope, Path, Record};
 use crosstap_slice::Grid;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
-use crosstap_verify::{LateTaps, Wait, is_behind, late_connections_count_once};
+use crosstap_verify::{LateTaps, Wait, connections, is_behind, late_connections_count_once};
 use rand::prelude::*;
 
 use crate::drive::{Shard, end_of, sightings_in, sorted, steps};
@@ -223,6 +223,84 @@ fn a_connection_that_began_anew_on_time_becomes_a_later_piece_once_late_tries_ti
         let (records, sums) = Run::with_stall(1, stall).play(&sightings);
         assert!(records[1..].iter().all(|own| own.resumed_from == Some(at(50))), "{records:?}");
         assert_eq!(sums.by_minute("connections"), [1, 0]);
+    }
+}
+
+/// A connection that is picked up midway. Each side sends at its own tap until its time in `last_ms`, and then much is
+/// missing, so that only a packet at tap 2 at `tie_ms` shows the two to belong together.
+fn halves(first: Side, last_ms: [u64; 2], tie_ms: u64) -> Vec<Sighting> {
+    let mut ends = Endpoints::new(1, 7);
+    let mut sightings = Vec::new();
+    for (sender, last_ms) in [first, first.other()].into_iter().zip(last_ms) {
+        for time in [at(55) + sightings.len() as u64 * 3 * SECOND, START + last_ms * MS] {
+            sightings.push((sender as TapId, ends.send(time, sender, Flags::ACK, 100)));
+        }
+        if sender == first {
+            _ = [Side::Low, Side::High].map(|side| ends.send(at(0), side, Flags::ACK, 3000));
+        }
+    }
+    sightings.push((2, ends.send(START + tie_ms * MS, first, Flags::ACK, 0)));
+    in_order(sightings)
+}
+
+#[test]
+fn two_directions_that_only_a_late_packet_ties_together_count_once() {
+    let mut united = 0;
+    // Both have closed when it comes, or one, or none. It is the last packet, or not.
+    let times = [([56_000, 62_000], 70_000), ([56_000, 71_000], 70_000), ([56_000, 61_500], 62_000)];
+    for (first, (last_ms, tie_ms)) in times.into_iter().flat_map(|own| [(Side::Low, own), (Side::High, own)])
+    {
+        for paid in [72, 76, 82, 92] {
+            let sightings = halves(first, last_ms, tie_ms);
+            let (run, case) = (Run::with_stall(2, 62..paid), (first, last_ms, tie_ms, paid));
+            let ((records, sums), (right, right_sums)) =
+                (run.play(&sightings), run.without_stalls(&sightings));
+            assert_eq!([connections(&records).len(), right.len()], [1, 1], "{case:?}: {records:#?}");
+            let [own, right] = [&records, &right].map(Vec::from_iter);
+            assert_eq!(late_connections_count_once(&own, &right, &run.late_taps()), Ok(()), "{case:?}");
+            for what in ["connections", "one_way", "asymmetric"] {
+                assert_eq!(sums.by_minute::<2>(what), right_sums.by_minute(what), "{what} of {case:?}");
+            }
+            assert_eq!((sums.negative_counts(), sums.totals()), (vec![], Sums::of(&records).totals()));
+            united += usize::from(records.iter().filter(|own| own.resumed_from.is_none()).count() == 2);
+        }
+    }
+    assert!(united >= 10, "{united}");
+}
+
+/// Connections that are picked up midway, and whose packets each pass one of the taps or none.
+fn scattered(rng: &mut StdRng) -> Vec<Sighting> {
+    let mut sightings = Vec::new();
+    for key in 0..100 {
+        let (mut ends, mut now) = (Endpoints::new(key, rng.random()), at(5) + random_below(rng, 60 * SECOND));
+        for _ in 0..rng.random_range(3..12) {
+            now += random_below(rng, 3 * SECOND);
+            let sender = *[Side::Low, Side::High].choose(rng).unwrap();
+            let packet = ends.send(now, sender, Flags::ACK, *[0, 100, 1400].choose(rng).unwrap());
+            let tap = *[Some(sender as TapId), Some(2), None].choose(rng).unwrap();
+            sightings.extend(tap.map(|tap| (tap, packet)));
+        }
+    }
+    in_order(sightings)
+}
+
+#[test]
+fn scattered_packets_of_which_some_are_late_make_no_more_connections() {
+    for seed in seeds(10).chain([43, 55, 66, 86, 203, 576]) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (sightings, start) = (scattered(rng), rng.random_range(5..25) * 2);
+        let run = Run::with_stall(2, start..start + rng.random_range(6..40));
+        let ((records, sums), (right, _)) = (run.play(&sightings), run.without_stalls(&sightings));
+        assert_eq!(
+            (sums.negative_counts(), sums.totals()),
+            (vec![], Sums::of(&records).totals()),
+            "seed {seed}"
+        );
+        let right = by_key(&right);
+        for (key, own) in by_key(&records) {
+            let [found, wanted] = [&own, &right[&key]].map(|all| connections(all.iter().copied()).len());
+            assert!(found <= wanted, "seed {seed}: {own:?}");
+        }
     }
 }
 

@@ -36,27 +36,17 @@ impl Sums {
     /// A connection counts with the handshake and the path of its joined row.
     pub fn of(records: &[Record]) -> Sums {
         let mut sums = Sums::default();
-        let mut later = BTreeMap::<_, Vec<&Record>>::new();
-        for piece in records {
-            if let Some(began) = piece.resumed_from {
-                later.entry((piece.client, piece.server, piece.client_isn, began)).or_default().push(piece);
-            }
+        let connections = crosstap_verify::connections(records);
+        for pieces in &connections {
+            let (first, rest) = (pieces[0], &pieces[1..]);
+            let HandshakeOutcome { handshake, path, .. } =
+                rest.iter().fold(HandshakeOutcome::of(first), |outcome, piece| outcome.followed_by(piece));
+            let booking = Booking::of(first);
+            let counted = booking.counted.map(|opening| Opening { handshake, path, ..opening });
+            sums.book(&Booking { counted, ..booking });
+            rest.iter().for_each(|piece| sums.book(&Booking { counted: None, ..Booking::of(piece) }));
         }
-        for record in records {
-            let mut booking = Booking::of(record);
-            if record.resumed_from.is_none()
-                && let Some(pieces) =
-                    later.remove(&(record.client, record.server, record.client_isn, record.first_seen))
-            {
-                let HandshakeOutcome { handshake, path, .. } = pieces
-                    .iter()
-                    .fold(HandshakeOutcome::of(record), |outcome, piece| outcome.followed_by(piece));
-                booking.counted = booking.counted.map(|opening| Opening { handshake, path, ..opening });
-            }
-            sums.book(&booking);
-        }
-        let traffic =
-            [crosstap_verify::late_successes(&crosstap_verify::connections(records)), Traffic::default()];
+        let traffic = [crosstap_verify::late_successes(&connections), Traffic::default()];
         records.iter().take(1).for_each(|any| sums.book(&Booking { traffic, ..Booking::blank(any) }));
         sums
     }

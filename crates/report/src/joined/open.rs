@@ -201,11 +201,12 @@ impl<'a> WithOpen<'a> {
         self.beside(piece).iter().find(encloses).map(|open| name(open))
     }
 
-    /// An open piece includes the halves of its own time.
+    /// An open first piece includes the halves of its own time.
     fn is_left_out(&self, piece: &Record) -> bool {
         let beside = self.beside(piece);
-        let includes_half =
-            |open: &&Record| began(open) != began(piece) && open.first_seen <= piece.last_seen;
+        let includes_half = |open: &&Record| {
+            open.resumed_from.is_none() && began(open) != began(piece) && open.first_seen <= piece.last_seen
+        };
         beside.is_empty() && self.others == Others::LeftOut
             || halves::may_be_half(piece) && piece.resumed_from.is_none() && beside.iter().any(includes_half)
     }

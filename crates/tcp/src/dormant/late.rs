@@ -1,11 +1,13 @@
 //! The pieces that late segments make. Their times can overlap, and need not ascend.
 
-use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_packet::{Flags, Segment, Side, TapId};
+use crosstap_record::Path;
 use crosstap_timing::CaptureTime;
 
 use super::half::Detail;
-use super::{DormantState, may_retry_late};
+use super::{DormantState, EarlierCount, Resumed, distinct, may_retry_late};
 use crate::connection::{FullState, SeenFlags};
+use crate::seq::SeqNumber;
 use crate::{Connection, Rules};
 
 impl DormantState<'_> {
@@ -57,7 +59,57 @@ impl Connection {
             (resumed.positions, resumed.side_rtts) = Default::default();
             resumed.begin_at(full.first, closed.latest());
             full.resumed = Some(resumed);
+            full.adopt_unseen(closed);
         });
+    }
+
+    /// In a later piece, when the first piece began.
+    pub fn resumed_from(&self) -> Option<CaptureTime> {
+        self.resumed().map(|resumed| resumed.origin.first)
+    }
+
+    /// Whether it is a later piece that begins where a record of one direction ended.
+    pub fn follows_half(&self) -> bool {
+        self.resumed().and_then(Resumed::end_of_half).is_some()
+    }
+
+    /// Makes a later piece the next one of `closed` too, with one `count` for both. Their first pieces have left, so this one
+    /// must show readers that they belong together. It names the older, and carries on from the younger, which is a
+    /// [half](Self::follows_half): it begins at that one's last number, and ends no sooner.
+    pub fn unite(&mut self, closed: &Connection, count: EarlierCount, rules: &Rules) {
+        let Some(other) = closed.resumed() else { return };
+        self.edit(rules, |full| {
+            let Some(own) = full.resumed.take() else { return };
+            let mut both = [(&*own, own.earlier_last(full.first)), (other, closed.latest())];
+            both.sort_by_key(|(resumed, _)| resumed.origin.first);
+            let [(older, older_last), (younger, younger_last)] = both;
+            let mut united = Resumed {
+                positions: own.positions,
+                side_rtts: Default::default(),
+                earlier_taps: distinct([&older.earlier_taps[..], &younger.earlier_taps].concat()),
+                count: Some(Box::new(count)),
+                ..older.clone()
+            };
+            if let Some((side, end)) = younger.end_of_half() {
+                united.positions[side as usize] = Some(end);
+            }
+            united.origin.reasons.0 |= younger.origin.reasons.0;
+            united.origin.earliest = older.origin.earliest.min(younger.origin.earliest);
+            united.begin_at(full.first, older_last.max(younger_last));
+            full.advance_to(younger_last);
+            full.resumed = Some(Box::new(united));
+            full.adopt_unseen(closed);
+        });
+    }
+}
+
+impl Resumed {
+    /// If the pieces before it were `one_way`, the side that they saw, and where its stream stood.
+    fn end_of_half(&self) -> Option<(Side, SeqNumber)> {
+        let outcome =
+            self.count.as_ref().map(|count| &count.outcome).filter(|own| own.path == Path::OneWay)?;
+        let side = if outcome.taps[0].is_empty() { self.origin.client.other() } else { self.origin.client };
+        Some((side, self.positions[side as usize]?))
     }
 }
 
@@ -66,6 +118,28 @@ impl FullState {
     pub(super) fn latest(&self) -> CaptureTime {
         let earlier = self.resumed.as_ref().map_or(CaptureTime::ZERO, |own| own.earlier_last(self.first));
         if self.is_empty() { earlier } else { earlier.max(self.last) }
+    }
+
+    /// Takes from the `closed` piece that it has come to follow the direction that only that one has seen. Otherwise that
+    /// direction's next segment might begin a new connection.
+    fn adopt_unseen(&mut self, closed: &Connection) {
+        let Some(other) = closed.full().ok().filter(|other| !other.has_syn() && !self.has_syn()) else {
+            return;
+        };
+        for side in [Side::Low, Side::High].into_iter().filter(|&side| !other.is_unseen(side)) {
+            if self.is_unseen(side)
+                && let Some(resumed) = &mut self.resumed
+            {
+                self.halves[side as usize] = other.pair(side).0.clone();
+                resumed.positions[side as usize] = other.position(side);
+            }
+        }
+    }
+
+    /// Whether none of its pieces has seen a side.
+    pub fn is_unseen(&self, side: Side) -> bool {
+        let (sender, _) = self.pair(side);
+        sender.sightings == 0 && !sender.has(SeenFlags::POSITION)
     }
 
     /// Whether it is a later piece that has yet to take its first segment.

@@ -51,8 +51,7 @@ impl Connection {
             _ if farthest > MAX_JUMP && (fit.is_none() || before > Micros::ZERO) => return None,
             // An attempt's numbers have not moved on, so all of its own segments fit.
             _ if self.is_half_open() => fit?.is_proof(),
-            // A closed connection keeps too little to tell whether numbers that skip some bytes fit.
-            _ if after > ANSWER && !self.skim(FullState::is_empty) => fit?.is_proof(),
+            _ if after > ANSWER && !self.skim(|full| full.has_only_closed(segment.sender)) => fit?.is_proof(),
             _ => fit.is_some_and(Fit::is_proof),
         };
         Some(LateClaim { is_proved, distance: Reverse(before.max(after)), fit })
@@ -61,6 +60,30 @@ impl Connection {
     /// Whether any of its pieces has shown a SYN or a SYN-ACK.
     pub fn has_syn(&self) -> bool {
         self.skim(FullState::has_syn)
+    }
+
+    /// The only side that any of its pieces has seen.
+    pub fn only_sender(&self) -> Option<Side> {
+        self.skim(|full| [Side::Low, Side::High].into_iter().find(|side| full.is_unseen(side.other())))
+    }
+
+    /// Whether the two hold one direction each, and a late segment continues the one and answers the other.
+    pub fn is_tied_to(&self, other: &Connection, (tap, segment): (TapId, &Segment), rules: &Rules) -> bool {
+        let (own, reverse) =
+            if self.only_sender() == Some(segment.sender) { (self, other) } else { (other, self) };
+        let may_continue = |claim: LateClaim| {
+            let is_near = |full: &FullState| {
+                full.has_only_closed(segment.sender)
+                    && full.farthest_number(segment) <= CLOSE
+                    && !full.timestamps(segment).disagree()
+            };
+            claim.fit.is_some_and(Fit::is_possible) || own.read(rules, is_near)
+        };
+        [own, reverse].map(Connection::only_sender) == [segment.sender, segment.sender.other()].map(Some)
+            && !segment.flags.any(Flags::SYN | Flags::RST)
+            && !(own.has_syn() && reverse.has_syn())
+            && reverse.late_claim(tap, segment, rules).is_some_and(|claim| claim.is_proved)
+            && own.late_claim(tap, segment, rules).is_some_and(may_continue)
     }
 
     /// Whether its numbers show that it is the same connection as one that began `earlier`.
@@ -78,6 +101,13 @@ impl FullState {
         let distances = || distances.into_iter().flatten();
         // Only a keep-alive or a FIN may lie between the two.
         distances().any(|distance| distance <= 1) && distances().all(|distance| distance <= CLOSE)
+    }
+
+    /// Whether all that it knows of a side is from closed pieces. They keep too little to tell whether numbers that skip some
+    /// bytes fit.
+    fn has_only_closed(&self, side: Side) -> bool {
+        let (sender, _) = self.pair(side);
+        self.is_empty() || (sender.sightings == 0 && sender.has(SeenFlags::POSITION))
     }
 
     /// How far a segment's numbers are from those that it has shown.
@@ -107,7 +137,7 @@ impl FullState {
         sent.into_iter().chain(acked).reduce(|sent, acked| (sent.0.earlier(acked.0), sent.1.later(acked.1)))
     }
 
-    fn has_syn(&self) -> bool {
+    pub fn has_syn(&self) -> bool {
         self.halves.iter().any(|sender| sender.has(SeenFlags::ANY_SYN))
     }
 

@@ -10,9 +10,10 @@ use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::{SiblingSet, Sightings, list_in_order};
 use crate::booking::lines::next_line;
-use crate::dormant::are_one_if_open;
+use crate::dormant::{are_one_if_open, is_late_piece};
 use crate::event::CloseCause;
-use crate::table::entry::{Entry, EntryReasons, MAX_SIBLINGS};
+use crate::schedule::timeline::Timeline;
+use crate::table::entry::{Entry, EntryReasons, Full, MAX_SIBLINGS};
 
 impl<const N: usize> SiblingSet<'_, '_, N> {
     /// Takes the key's packets in one batch of late slices.
@@ -30,7 +31,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
     }
 
     fn absorb_late(&mut self, packets: &mut impl Packets) {
-        let mut is_in_turn = true;
+        let mut out_of_turn_since = None;
         while let Some(now) = packets.next_time(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
             self.close_expired(now);
@@ -50,10 +51,10 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
             if self.slots.len() > 1 {
                 self.sort();
             }
-            is_in_turn = false;
+            out_of_turn_since.get_or_insert(now);
         }
-        if !is_in_turn {
-            self.join_pieces();
+        if let Some(since) = out_of_turn_since {
+            self.join_pieces(since);
         }
     }
 
@@ -63,7 +64,8 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
     }
 
     fn is_out_of_turn(&self, now: CaptureTime) -> bool {
-        (0..self.slots.len()).any(|member| self.read(member, Connection::latest) > now)
+        let is_past = |own: &Connection| own.latest() > now || is_late_piece(own, &self.state.time);
+        (0..self.slots.len()).any(|member| self.read(member, is_past))
             || self.state.dormant.has_closed_since(self.key, self.hash, now, &self.state.time)
             || (self.slots.is_empty() && self.state.dormant.concerns(self.key, self.hash))
     }
@@ -74,7 +76,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         let claim =
             |member| Some((self.read(member, |known| known.late_claim(tap, segment, &rules))?, member));
         let best = (0..self.slots.len()).filter_map(claim).max();
-        let taker = if self.slots.len() < MAX_SIBLINGS
+        let mut taker = if self.slots.len() < MAX_SIBLINGS
             && let Some(conn) = self.state.dormant.resume_late(
                 (self.key, self.hash),
                 (tap, segment),
@@ -93,39 +95,63 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
             self.open_beside(tap, segment);
             return None;
         };
+        let other_half = self.take_other_half(&mut taker, (tap, segment));
         let mut keeper = self.state.bookkeeper(self.out);
         self.store.tables.full.update(self.slots[taker], |entry| {
             keeper.backdate(entry, segment.time);
             entry.conn.exposed_since = entry.conn.exposed_since.min(segment.time);
         });
         self.edit(taker, |connection| connection.take_late(tap, segment, &rules));
+        if let Some(closed) = other_half {
+            self.join(taker, closed);
+        }
         Some(taker)
     }
 
-    /// Late packets can show that two of the key's connections are one. If either is an open first piece, it becomes a later
-    /// piece of the other. That one must have closed, or closes now.
-    fn join_pieces(&mut self) {
+    /// The connection that a late segment shows to be the other direction of its `taker`. If that is open, it closes now.
+    fn take_other_half(&mut self, taker: &mut usize, late: (TapId, &Segment)) -> Option<Full> {
+        self.read(*taker, Connection::only_sender).filter(|_| self.has_rivals())?;
+        let (own, rules) = (self.read(*taker, Connection::clone), *self.state.time.rules());
+        self.close_partner(taker, |other, _| own.is_tied_to(other, late, &rules));
+        self.state.dormant.take_other_half((self.key, self.hash), &own, late, &self.state.time)
+    }
+
+    /// Late packets, which began `since` then, can show by their numbers that two of the key's connections are one. An open
+    /// piece then becomes a later piece of the other. That one must have closed, or closes now.
+    fn join_pieces(&mut self, since: CaptureTime) {
         let mut member = self.slots.len();
         while member > 0 && self.has_rivals() {
             member -= 1;
-            if !self.read(member, |own| own.silent_since().is_none() && !own.is_flooded()) {
+            if self.read(member, Connection::is_flooded) {
                 continue;
             }
             let own = self.read(member, Connection::clone);
-            let is_same = |&other: &usize| {
-                other != member && self.read(other, |other| are_one_if_open([&own, other], &self.state.time))
-            };
-            if let Some(other) = (0..self.slots.len()).find(is_same) {
-                self.close(other, CloseCause::Idle);
-                member -= usize::from(other < member);
+            if own.resumed_from().is_none() {
+                self.close_partner(&mut member, |other, time| are_one_if_open([&own, other], time));
             }
-            if let Some(closed) = self.state.dormant.take_same((self.key, self.hash), &own, &self.state.time)
+            if let Some(closed) =
+                self.state.dormant.take_same((self.key, self.hash), (&own, since), &self.state.time)
             {
-                self.prepare_full(member);
-                self.state.marks.note_exposure(closed.exposed_since);
-                let mut keeper = self.state.bookkeeper(self.out);
-                self.store.tables.full.update(self.slots[member], |entry| keeper.join(entry, closed));
+                self.join(member, closed);
             }
         }
+    }
+
+    /// Closes the first other member that `is_partner`, and keeps `member` on its connection.
+    fn close_partner(&mut self, member: &mut usize, is_partner: impl Fn(&Connection, &Timeline) -> bool) {
+        let is_wanted = |&other: &usize| {
+            other != *member && self.read(other, |other| is_partner(other, &self.state.time))
+        };
+        if let Some(other) = (0..self.slots.len()).find(is_wanted) {
+            self.close(other, CloseCause::Idle);
+            *member -= usize::from(other < *member);
+        }
+    }
+
+    fn join(&mut self, member: usize, closed: Full) {
+        self.prepare_full(member);
+        self.state.marks.note_exposure(closed.exposed_since);
+        let mut keeper = self.state.bookkeeper(self.out);
+        self.store.tables.full.update(self.slots[member], |entry| keeper.join(entry, closed));
     }
 }

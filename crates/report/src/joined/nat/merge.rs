@@ -1,4 +1,4 @@
-//! How each column of a connection follows from its two legs. `docs/nat.md` has the rules as a table, and the
+//! How each column of a connection follows from its two legs. `docs/sink.md` has the rules as a table, and the
 //! `connections` views in `queries/` are tested against this.
 
 use crosstap_export::Labels;

@@ -1,4 +1,4 @@
-//! Which two legs are one connection. `docs/nat.md` has the rule in words, and the `connections` views in `queries/`
+//! Which two legs are one connection. `docs/sink.md` has the rule in words, and the `connections` views in `queries/`
 //! are tested against this.
 //!
 //! A wrong pair would name the wrong subscriber, so whatever is in doubt stays apart.
