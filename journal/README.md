@@ -193,6 +193,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Retention](retention.md) | Age by counted minutes, and marks that tell expired from missing. |
 | [Shipping](shipping.md) | The cursor, exactly once in ClickHouse, Kafka's client, and pseudonyms. |
 | [Several ClickHouse servers](several-servers.md) | Each file goes to one server, which keeps its place for life. Why the list cannot grow. |
+| [Real peers](real-peers.md) | Shipping to tansu, each target's rate, the package under systemd, and why `backon` was not taken. |
 | [IPFIX](ipfix.md) | A partial record says so in the one element that every collector keeps. Over TCP, the collector's close is the receipt. |
 
 ### Evidence in place of defaults

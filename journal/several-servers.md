@@ -40,3 +40,10 @@ A jump hash with a time of hand-over in each old table's definition looked sound
 ## Runs
 
 All on chdb 26.12, since neither Debian (18.16) nor conda-forge has a recent server.
+
+- Two shares and three servers, with 60 kills of a share and 20 of a server: the tables had the sink's records, each once.
+- A cluster's sink of 159,726 records and three late gaps, on three servers: `records` printed the sink's lines, also with `--joined`, `--partial` and `--address`.
+- Few files spread unevenly. 33 gave 93,041, 9,220 and 57,465 rows, and 43 gave 484,243, 829,382 and 574,223.
+- The new tests failed when the merge, the comparison of sinks, the check of the place, the choice of a file's server or the cursor's suffix was taken out, one at a time.
+
+The new table is often started with `--from`, and a search of its older range then looked empty with no word. Statements now carry that start, and searches note it.
