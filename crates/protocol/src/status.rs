@@ -98,8 +98,14 @@ impl Status {
 
     /// What shows that data is being lost or delayed now, although the cluster may be ready.
     pub fn harms(&self) -> Vec<String> {
-        let Outcomes { taps_losing_packets, taps_with_new_gaps, is_evicting, commits_trail, outbox_wait } =
-            self.outcomes;
+        let Outcomes {
+            taps_losing_packets,
+            taps_with_new_gaps,
+            is_evicting,
+            commits_trail,
+            outbox_wait,
+            oldest_debt,
+        } = self.outcomes;
         let counts = nonzero([
             (self.stopped_shards.len() as u64, "shards stopped by a panic or a hang"),
             (self.paused_shards.into(), "shards paused for overload"),
@@ -112,6 +118,7 @@ impl Status {
             (taps_losing_packets as u64, "taps whose packets are refused or dropped"),
             (taps_with_new_gaps as u64, "live taps with new gaps"),
             (commits_trail.unwrap_or(Micros::ZERO) / SECOND, "seconds by which commits trail"),
+            (oldest_debt.unwrap_or(Micros::ZERO) / SECOND, "seconds for which a tap has owed packets"),
             (
                 outbox_wait.unwrap_or(Micros::ZERO) / SECOND,
                 "seconds for which a file has waited for the sink",
@@ -193,6 +200,9 @@ pub struct Outcomes {
     /// How long the oldest file has been in the outbox, if that is too long.
     #[serde(rename = "outbox_wait_us")]
     pub outbox_wait: Option<Micros>,
+    /// The age of the oldest time that the shards have passed without a tap's packets and still await, if that is too old.
+    #[serde(rename = "oldest_debt_us")]
+    pub oldest_debt: Option<Micros>,
 }
 
 /// A shard that refuses all packets, because its analysis panicked.

@@ -130,6 +130,20 @@ fn a_stall_cuts_and_hurts_only_connections_at_its_tap() {
 }
 
 #[test]
+fn every_node_warns_while_a_tap_has_owed_packets_for_over_10_s() {
+    play_with(&scenario(&[stall()]), |world| {
+        for (second, is_harmed) in [(29, false), (37, false), (43, true), (49, true), (56, false)] {
+            world.run_until(at(second)).unwrap();
+            for process in world.hosts.iter().filter_map(|host| host.process.as_ref()) {
+                let harms = process.node.status().harms();
+                let warns = harms.iter().any(|harm| harm.contains("a tap has owed packets"));
+                assert_eq!((warns, harms.len()), (is_harmed, is_harmed.into()), "{harms:?} at {second} s");
+            }
+        }
+    });
+}
+
+#[test]
 fn a_tap_that_is_steadily_3_or_8_s_late_changes_no_record() {
     for (kind, lag) in [(Kind::TapLate, 3 * SECOND), (Kind::TapVeryLate, 8 * SECOND)] {
         // The fault only tells the checkers.

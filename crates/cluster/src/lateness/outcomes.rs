@@ -1,4 +1,4 @@
-//! Watches drops, gaps, evictions, commits and the outbox, so that `/health/data` shows lost or delayed data whatever the cause.
+//! Watches drops, gaps, evictions, commits, debts and the outbox, so that `/health/data` shows lost or delayed data whatever the cause.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,8 @@ const SLACK: Micros = Micros::from_secs(6);
 /// What a node knows of the cluster at one moment.
 struct Sight<'a> {
     committed: CaptureTime,
+    /// Where the earliest time begins that a tap owes.
+    owed_from: Option<CaptureTime>,
     /// Whether a live tap is open.
     is_live: bool,
     /// In capture time, if one is and has been heard.
@@ -43,6 +45,7 @@ pub(crate) struct OutcomeWatch {
     /// When no live tap was last seen open. Commits stand still without one, so no live packet has waited longer.
     not_live_at: Option<SteadyTime>,
     commits_trail: Option<Micros>,
+    oldest_debt: Option<Micros>,
     /// When each file of the outbox was first seen there.
     files: BTreeMap<ObjectId, SteadyTime>,
 }
@@ -90,6 +93,7 @@ impl OutcomeWatch {
         let is_live = taps().any(|(_, tap)| tap.is_live());
         let sight = Sight {
             committed,
+            owed_from: cluster.owed.values().map(|debts| debts.from).min(),
             is_live,
             present: lags.present(now).max(lags.typical_captured(cluster, now)).filter(|_| is_live),
             sent: sent.max().unwrap_or(CaptureTime::ZERO),
@@ -138,7 +142,10 @@ impl OutcomeWatch {
             Some(present) => present.saturating_since(sight.committed).min(live_for),
             None => now - moved_at,
         };
-        self.commits_trail = (trail > PATIENCE.max(sight.cycle + SLACK)).then_some(trail);
+        let is_too_long = |wait: &Micros| *wait > PATIENCE.max(sight.cycle + SLACK);
+        self.commits_trail = Some(trail).filter(is_too_long);
+        let debt = sight.present.zip(sight.owed_from).map(|(present, from)| present.saturating_since(from));
+        self.oldest_debt = debt.filter(is_too_long);
         self.files = sight.outbox.map(|id| (id, *self.files.get(&id).unwrap_or(&now))).collect();
     }
 
@@ -152,6 +159,7 @@ impl OutcomeWatch {
             taps_with_new_gaps: self.gaps.values().filter(|(_, gaps)| gaps.is_rising(now)).count(),
             is_evicting: self.evictions.is_rising(now),
             commits_trail: self.commits_trail,
+            oldest_debt: self.oldest_debt,
             outbox_wait: self
                 .files
                 .values()
@@ -211,6 +219,7 @@ mod tests {
             };
             let sight = Sight {
                 committed: CaptureTime::from_secs(state.committed),
+                owed_from: None,
                 is_live: state.present.is_some(),
                 present,
                 sent: CaptureTime::from_secs(state.sent),
