@@ -25,7 +25,7 @@ pub use inferred::{Inferred, TakenBack};
 pub use late_gap::LateGap;
 pub use nat::{NAT64_LENGTHS, Nat, embedded_ipv4};
 pub use outcome::HandshakeOutcome;
-pub use passage::{Fate, LinkBooking, Passage, Passages};
+pub use passage::{Detour, Fate, LinkBooking, Passage, Passages};
 pub use prefix::{mask_length, parse_prefix};
 pub use tap_order::TapOrder;
 

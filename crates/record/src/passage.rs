@@ -60,6 +60,10 @@ pub struct Passage {
     pub stalled: Option<CaptureTime>,
     /// One packet's time from tap to tap, each by its own clock.
     pub delay_us: Option<i32>,
+    /// How much of its TTL a packet loses from tap to tap.
+    pub routers: Option<i16>,
+    /// The way of the latest packets, if they have reached the downstream tap without showing at the upstream one.
+    pub detour: Option<Detour>,
     pub fate: Fate,
     /// Bit n is set if no packet crossed in second n of the booking period, whatever its fate says.
     pub idle_seconds: u16,
@@ -72,6 +76,15 @@ pub struct Passage {
     pub missed_bytes: [u64; 2],
     /// The receiver's latest TCP timestamp. Its clock tells hosts apart that share an address.
     pub receiver_timestamp: Option<u32>,
+}
+
+/// The way past a tap that has missed much. Either its mirror has dropped the packets, or the route has gone round it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Detour {
+    /// The tap before that one.
+    pub from: TapId,
+    pub routers: Option<i16>,
+    pub delay_us: Option<i32>,
 }
 
 /// What became of the latest packets that passed the upstream tap.

@@ -73,12 +73,13 @@ impl Series {
         assert_eq!(lost, u32::from(DOWNLOADS));
         let links = records.iter().filter_map(|record| record.s2c.lost_between);
         links.for_each(|link| *named.entry(link).or_default() += 1);
-        let row = |row: &serde_json::Value| {
-            let ends = ["upstream_tap", "downstream_tap"].map(|end| row[end].as_str().unwrap());
-            (ends.concat(), row["lost_between_taps"].as_i64())
-        };
+        let row = |row: &serde_json::Value| (link_of(row), row["lost_between_taps"].as_i64());
         (folder.links(&NAMES).unwrap().iter().map(row).collect(), named)
     }
+}
+
+fn link_of(row: &serde_json::Value) -> String {
+    ["upstream_tap", "downstream_tap"].map(|end| row[end].as_str().unwrap()).concat()
 }
 
 fn rows<const N: usize>(rows: [(&str, i64); N]) -> Listed {
@@ -210,23 +211,63 @@ fn a_route_that_takes_only_the_retry_round_the_middle_tap_leaves_the_loss_behind
     assert_eq!(Series { middle_misses, ..Series::new(true) }.losses(), truth());
 }
 
-/// A mirror that pauses changes no TTL behind it.
-#[test]
-#[should_panic(expected = "the bypass is not listed")]
-fn a_route_that_flaps_round_the_middle_tap_and_saves_a_router_is_a_link() {
-    let series = flapping();
+/// The rows if the packets that b misses pass so many more routers, and take so much longer.
+fn with_bypass(series: &Series, more_routers: i8, longer_us: i64) -> BTreeMap<String, serde_json::Value> {
+    // Its IP ID, ports and numbers.
+    let name = |frame: &Frame| [&frame.data[18..20], &frame.data[34..46]].concat();
+    let shown = BTreeSet::from_iter(series.frames(1).iter().map(name));
     let capture = |place: usize| {
         let mut frames = series.frames(place);
-        let is_behind = |frame: &&mut Frame| place == if frame.is_clients { 2 } else { 0 };
-        for frame in frames.iter_mut().filter(is_behind) {
-            let sent = Frame { time_us: frame.time_us - 600, ..frame.clone() };
-            frame.data[TTL] += u8::from((series.middle_misses)(&sent, 0));
+        let is_behind = |frame: &Frame| place == if frame.is_clients { 2 } else { 0 };
+        for frame in frames.iter_mut().filter(|frame| is_behind(frame) && !shown.contains(&name(frame))) {
+            frame.data[TTL] = frame.data[TTL].wrapping_add_signed(-more_routers);
+            frame.time_us += longer_us;
         }
+        frames.sort_by_key(|frame| frame.time_us);
         (NAMES[place], pcap(&frames))
     };
     let folder = Folder::of(&[0, 1, 2].map(capture));
     folder.run("a b c");
-    let rows = folder.links(&NAMES).unwrap();
-    let is_bypass = |row: &serde_json::Value| row["upstream_tap"] == "c" && row["downstream_tap"] == "a";
-    assert!(rows.iter().any(is_bypass), "the bypass is not listed");
+    folder.links(&NAMES).unwrap().into_iter().map(|row| (link_of(&row), row)).collect()
+}
+
+/// A mirror that pauses changes no TTL and no delay behind it.
+#[track_caller]
+fn assert_bypass_is_listed(series: &Series, expected: &[&str], unshared: &[&str]) {
+    for way @ (more_routers, longer_us) in [(-1, 0), (2, 0), (0, -250), (0, 2_000)] {
+        let rows = with_bypass(series, more_routers, longer_us);
+        assert!(rows.keys().eq(expected), "{way:?}: {:?}", rows.keys());
+        for (link, row) in &rows {
+            let delay_us = if link.contains('b') { 300 } else { 600 + longer_us };
+            assert_eq!([&row["delay_min_us"], &row["delay_max_us"]], [delay_us; 2], "{way:?}, {link}");
+            assert_eq!(row["packets"].is_null(), !unshared.contains(&&**link), "{way:?}, {link}");
+            // Only the downloads lose anything, and on either way.
+            let is_download = ["ba", "ca", "cb"].contains(&&**link);
+            assert_eq!(row["lost_between_taps"].as_i64(), (!is_download).then_some(0), "{way:?}, {link}");
+        }
+    }
+}
+
+#[test]
+fn a_route_that_flaps_round_the_middle_tap_is_a_link_if_it_has_another_length() {
+    assert_bypass_is_listed(&flapping(), &["ab", "ac", "ba", "bc", "ca", "cb"], &[]);
+}
+
+#[test]
+fn a_bypass_is_a_link_although_no_connection_stays_on_it() {
+    let middle_misses = |frame: &Frame, dice| frame.wire_len > 1000 && dice < 500;
+    assert_bypass_is_listed(
+        &Series { middle_misses, ..flapping() },
+        &["ab", "ba", "bc", "ca", "cb"],
+        &["ab", "bc"],
+    );
+}
+
+#[test]
+fn a_mirror_that_pauses_has_no_bypass_although_stamps_jitter_and_a_clock_is_off() {
+    for tap in 0..3 {
+        let late_us = move |own, dice| if own == tap { dice + 5_000 } else { 0 };
+        let (listed, _) = Series { late_us: Box::new(late_us), ..flapping() }.losses();
+        assert!(listed.keys().eq(["ab", "ba", "bc", "cb"]), "{tap}: {listed:?}");
+    }
 }

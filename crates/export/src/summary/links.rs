@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
-use crosstap_record::{End, Fate, Leg, LinkBooking, NatLeg, PartialScope, Passage, Record};
+use crosstap_record::{Detour, End, Fate, Leg, LinkBooking, NatLeg, PartialScope, Passage, Record};
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +73,8 @@ pub struct LinkDoubts {
     pub unsure_packets: Count,
     /// ...and of those that [may be sampled](Passage::may_be_sampled).
     pub sampled_packets: Count,
+    /// How much of its TTL a packet loses from tap to tap. The sum can be negative.
+    pub routers: Mean,
 }
 
 /// Counts the packets that entered a link and whose loss would show: those with data or a FIN.
@@ -99,6 +101,7 @@ impl Merge for LinkStats {
         self.doubts.maybe_lost.merge(&other.doubts.maybe_lost);
         self.doubts.unsure_packets.merge(&other.doubts.unsure_packets);
         self.doubts.sampled_packets.merge(&other.doubts.sampled_packets);
+        self.doubts.routers.merge(&other.doubts.routers);
         self.lossy_directions.merge(&other.lossy_directions);
         self.has_version_1 |= other.has_version_1;
         self.least_delay_us = least(self.least_delay_us, other.least_delay_us);
@@ -193,6 +196,9 @@ pub(super) fn book(
                     false => link.left_out_packets.add(passage.packets.cast_signed()),
                 }
             });
+            if let Some(Detour { from, routers, delay_us }) = passage.detour.filter(|_| counts) {
+                edit(last, from, down, &|link| link.add_length(routers, delay_us, false));
+            }
             if passage.is_guessed && matches!(passage.fate, Fate::Crossed { .. }) {
                 edit(last, down, up, &|link| link.add_fate(passage, first, last));
             }
@@ -243,6 +249,17 @@ impl LinkStats {
         *sum = sum.saturating_add(directions);
     }
 
+    fn add_length(&mut self, routers: Option<i16>, delay_us: Option<i32>, is_guessed: bool) {
+        if let Some(routers) = routers {
+            self.doubts.routers.merge(&Mean { terms: Count(1), sum: Count(routers.into()) });
+        }
+        if let Some(delay_us) = delay_us {
+            self.delay_us.merge(&Mean { terms: Count(1), sum: Count(delay_us.into()) });
+            widen(&mut self.delay_extremes_us, Some((delay_us, delay_us)));
+            self.least_known_delay_us = least(self.least_known_delay_us, (!is_guessed).then_some(delay_us));
+        }
+    }
+
     fn add_traffic(&mut self, passage: &Passage, booking: &LinkBooking) {
         self.packets.add(passage.packets.cast_signed());
         let packets_if = |holds: bool| if holds { passage.packets.cast_signed() } else { 0 };
@@ -252,12 +269,11 @@ impl LinkStats {
         self.guessed_packets.add(packets_if(passage.is_guessed));
         self.segments.all.add(passage.segments.cast_signed());
         self.segments.guessed.add(if passage.is_guessed { passage.segments.cast_signed() } else { 0 });
-        if let Some(delay_us) = passage.delay_us {
-            self.delay_us.merge(&Mean { terms: Count(1), sum: Count(delay_us.into()) });
-            widen(&mut self.delay_extremes_us, Some((delay_us, delay_us)));
-            self.least_known_delay_us =
-                least(self.least_known_delay_us, (!passage.is_guessed).then_some(delay_us));
-        }
+        self.add_length(
+            passage.routers.filter(|_| passage.packets > 0),
+            passage.delay_us,
+            passage.is_guessed,
+        );
         if passage.packets > 0 {
             self.rtt_us.merge(&Mean { terms: Count(booking.rtt.count), sum: Count(booking.rtt.sum_us) });
             widen(&mut self.rtt_extremes_us, booking.rtt.extremes_us);

@@ -2,7 +2,8 @@
 //!
 //! A report weighs that over all directions, and so can decide what none of them can.
 
-use crosstap_timing::SignedMicros;
+use crosstap_record::{Detour, Passage};
+use crosstap_timing::{SignedMicros, SignedShortMicros};
 
 use super::Vantages;
 use super::loss_between::{PARTIAL_SHARE, filled_behind, skipped};
@@ -79,5 +80,39 @@ impl Vantages {
         let stream_len = u64::from(up.stream.next.later(down.stream.next) - up.stream.start);
         let stream_len = stream_len.max(self.copied_bytes / self.list.len() as u64);
         lacks(up).abs_diff(lacks(down)) > stream_len / PARTIAL_SHARE
+    }
+}
+
+impl Hop<'_> {
+    /// `None` if the latest probe has gone past the upstream tap, perhaps by another way.
+    pub(super) fn delay_us(&self) -> Option<i32> {
+        let (up, down) = (self.up.timing, self.down.timing);
+        let is_of_one_way = !up.awaits_probe() || down.awaits_probe();
+        down.freshly_after(up).filter(|_| is_of_one_way).map(SignedShortMicros::as_micros)
+    }
+
+    /// `None` if a TTL is unknown, or the latest packet has gone past the upstream tap.
+    pub(super) fn routers(&self) -> Option<i16> {
+        let Hop { up, down, .. } = self;
+        (up.ttl != 0 && down.ttl != 0 && up.missed <= down.missed)
+            .then(|| i16::from(up.ttl) - i16::from(down.ttl))
+    }
+}
+
+/// Gives the `passages` of `hops` what the packets that went past a middle tap show of their way.
+#[inline]
+pub(super) fn add_detours(hops: &[Hop], passages: &mut [Passage]) {
+    for (at, (first, second)) in (1..).zip(hops.iter().zip(hops.iter().skip(1))) {
+        if passages[at].may_be_sampled && !(first.is_guessed || second.is_guessed) {
+            let outer = Hop::between([first.at[0], second.at[1]], first.up, second.down);
+            let routers = outer.routers().filter(|_| second.up.missed > second.down.missed);
+            let has_missed_probe = second.up.timing.awaits_probe() && !second.down.timing.awaits_probe();
+            let delay_us = outer.delay_us().filter(|_| has_missed_probe);
+            passages[at].detour = (routers.is_some() || delay_us.is_some()).then_some(Detour {
+                from: first.up.tap,
+                routers,
+                delay_us,
+            });
+        }
     }
 }

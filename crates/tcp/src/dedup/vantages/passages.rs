@@ -7,7 +7,7 @@ use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ShortMicros, SignedShortMicro
 use super::Vantages;
 use super::balance::Balance;
 use super::extras::{Link, LinkLoss};
-use super::neighbours::Certainty;
+use super::neighbours::{Certainty, add_detours};
 use super::route::Hop;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags, is_segment};
@@ -169,13 +169,15 @@ impl Vantages {
             is_guessed: hop.is_guessed,
             is_unsure: hops.len() > 1 && self.adjacency(hop, moment.peer) < Certainty::Certain,
             may_be_sampled: hop.is_sprayed || hop.is_half_seen || self.may_be_sampled(hop, moment.ack),
-            delay_us: hop.down.timing.freshly_after(hop.up.timing).map(SignedShortMicros::as_micros),
+            delay_us: hop.delay_us(),
+            routers: hop.routers(),
             fate: moment.fate(hop, direction.packets),
             idle_seconds: !self.crossed_seconds(hop),
             unseen: moment.unseen(hop, direction.now).filter(|_| direction.packets > 0),
             ..Passage::between(hop.up.tap, hop.down.tap)
         };
         let mut passages: Passages = hops.iter().map(passage).collect();
+        add_detours(hops, &mut passages);
         self.add_losses(hops, moment, direction, &mut passages);
         if direction.counts_loss {
             self.add_missed(hops, &moment.sender.stream, moment.ack, &mut passages);

@@ -89,6 +89,11 @@ impl Vantages {
         self.join().is_some_and(|join| join.front.is_after(segment.seq()))
     }
 
+    /// Whether vantage `at` has only taken a segment's bytes over from the others, so that another clock has timed their original.
+    pub(super) fn has_joined_after(&self, at: usize, segment: &Segment) -> bool {
+        self.precedes_join(segment) && self.tally(at).is_late()
+    }
+
     /// The active vantages, with their indexes, but for those that a route change may have left.
     pub(super) fn on_route(&self) -> impl Iterator<Item = (usize, &Vantage)> + Clone {
         let join = self.join();
@@ -363,7 +368,23 @@ impl Vantages {
             let first = formers.flat_map(|extras| &extras.former_ttls).rfind(|(tap, _)| *tap == vantage.tap);
             first.map_or(vantage.ttl, |&(_, ttl)| ttl)
         };
-        if own.ttl == 0 || other.ttl == 0 { 0 } else { ttl(own).cmp(&ttl(other)) as i32 }
+        match ttl(own).cmp(&ttl(other)) as i32 {
+            _ if own.ttl == 0 || other.ttl == 0 => 0,
+            0 if self.list.len() > 2 => {
+                i32::from(self.has_skipped_to(own, other)) - i32::from(self.has_skipped_to(other, own))
+            }
+            order => order,
+        }
+    }
+
+    /// Whether `other` has had a lower TTL than `own`, and got the same one only by a short cut round it.
+    fn has_skipped_to(&self, own: &Vantage, other: &Vantage) -> bool {
+        let formers = |tap| {
+            let all = self.extras.iter().flat_map(|extras| &extras.former_ttls);
+            all.filter(move |(at, _)| *at == tap).map(|&(_, ttl)| ttl)
+        };
+        (own.missed > other.missed && !own.is_cut_off() && formers(own.tap).next().is_none())
+            && formers(other.tap).any(|ttl| ttl < own.ttl)
     }
 }
 
