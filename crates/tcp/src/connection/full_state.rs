@@ -168,6 +168,9 @@ impl FullState {
         if pair.sender.answers_resent_syn_ack(pair.peer) {
             pair.note_first_answer(segment);
         }
+        let timing_ttl = pair.sender.ttl;
+        let in_layer = |sender: &HalfConnection| sender.vantages.as_ref()?.counters_of_layer(timing_ttl);
+        let in_layer_before = in_layer(pair.sender);
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
         if may_answer_again && !is_copy {
@@ -176,11 +179,15 @@ impl FullState {
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
         pair.sender.follow_jumps(segment, ack_jumps && !is_copy, pair.peer);
         let is_retransmission = counted.retransmissions > counted_before.retransmissions;
+        let (counted_before, counted) = in_layer_before
+            .and_then(|before| Some((before, in_layer(pair.sender)?)))
+            .unwrap_or((counted_before, counted));
+        let is_resent = counted.retransmissions > counted_before.retransmissions;
         let repeats = counted.repeats.saturating_sub(counted_before.repeats);
         let needless = counted.spurious.saturating_sub(counted_before.spurious);
         // Behind a lossy link, the first tap to show a repeat may not raise the direction's count of them.
-        let repeats = if is_copy || is_retransmission { repeats } else { repeats.max(needless) };
-        if is_retransmission || repeats > 0 {
+        let repeats = if is_copy || is_resent { repeats } else { repeats.max(needless) };
+        if is_resent || repeats > 0 {
             // Offload can merge it with a mirror's copy of the segment before.
             let head = copied_bytes(pair.sender).wrapping_sub(copied_bytes_before) as u32;
             let start = segment.seq() + if head < segment.len { head } else { 0 };

@@ -254,7 +254,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         copies = sender.sightings.saturating_sub_signed(volume.packets);
         let before =
             std::mem::replace(&mut copied_bytes, sender.sighted_bytes.saturating_sub_signed(volume.bytes));
-        doubts_repeats |= before != copied_bytes;
+        doubts_repeats |= before != copied_bytes || vantages.is_some_and(|own| own.may_have_resent_early());
     }
     let bytes = sender.sighted_bytes.saturating_sub(copied_bytes);
     let least = vantages.map(|vantages| vantages.least_volume(sender, bytes, has_frames)).unwrap_or_default();
@@ -317,12 +317,13 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     if !established && full.resumed.is_some() {
         return counted();
     }
-    if layered.is_some()
+    if let Some(layered) = layered
         && !sender.has_merged_parts()
         && all_vantages.is_some_and(|all| all.all_see_part_of(&sender.stream))
     {
+        let is_ordered = !(layered.is_disordered || sender.has(SeenFlags::SPRAYED));
+        let direction = Direction { reordered: is_ordered.then_some(counters.reordered), ..counted() };
         // Without SACK, only the order of segments and ACKs says which repeats were needed, and the branches change that.
-        let direction = Direction { reordered: None, ..counted() };
         return match unexplained {
             0 => direction,
             _ => Direction {

@@ -72,6 +72,32 @@ fn frames_that_only_some_taps_merge_add_no_retransmission_and_no_loss() {
     }
 }
 
+/// The frame has the IP ID of its first part, so the second seems to be a retry that the middle tap has yet to show.
+#[test]
+fn a_merged_retry_that_an_early_middle_tap_shows_first_is_lost_only_once() {
+    for upload in Upload::all(&[40, 41]) {
+        let show = |packet: &Packet| {
+            let taps = if packet.is_clients() { [A, B, C] } else { [C, B, A] };
+            packet.along(&taps, 2)
+        };
+        let mut shown = Vec::from_iter(upload.packets().iter().flat_map(show));
+        shown
+            .iter_mut()
+            .filter(|own| own.segment.flags.any(Flags::SYN))
+            .for_each(|own| own.segment.mss = 1_000);
+        // The retries follow each other.
+        shown.retain(|own| {
+            !(own.ms() > upload.sent_ms(48) - 1.0 && own.segment.seq >= 49_000 && own.segment.len > 0)
+        });
+        shown.retain(|own| {
+            own.segment.sender == Side::Low || own.segment.ack <= 49_000 && own.segment.sack_end <= 49_000
+        });
+        merge_at(&mut shown, B, 4);
+        let c2s = record(&shifted(&shifted(&shown, B, -1.5), C, 2.0)).c2s;
+        assert_eq!((c2s.retransmissions, losses(&c2s)), (Some(2), [0, 2, 0].map(Some)), "{upload:?}");
+    }
+}
+
 /// Only the first tap merges, and no link loses anything, so a later tap shows each segment on its own.
 #[test]
 fn frames_that_only_one_tap_merges_hide_no_packet_when_the_route_moves() {

@@ -1,6 +1,6 @@
 //! Random uploads past taps that are no plain series, and the bounds that `docs/accuracy.md` states for them.
 
-use crosstap_packet::TapId;
+use crosstap_packet::{Marks, TapId};
 use rand::prelude::*;
 
 use crate::misreadings::upload;
@@ -11,7 +11,7 @@ use crate::transfer::*;
 const D: TapId = 3;
 const UPLOADS: u64 = 300;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Scene {
     SampledMirror,
     TtlChangeByOne,
@@ -21,6 +21,13 @@ enum Scene {
     Handover,
     Layers,
     ShortLayers,
+}
+
+/// A segment passes one of A and B, and then one of C and D. An ACK passes them the other way.
+fn sprayed_twice(packet: &Packet, rng: &mut StdRng) -> Vec<Sighting> {
+    let mut taps = [*[A, B].choose(rng).unwrap(), *[C, D].choose(rng).unwrap()];
+    taps.rotate_left(usize::from(!packet.is_clients()));
+    packet.along(&taps, 2)
 }
 
 /// Whether a whole record has a wrong count of packets, bytes or sure retransmissions. `None` if it is partial.
@@ -55,16 +62,15 @@ fn is_wrong(scene: Scene, seed: u64, stack: Stack, has_far_clock: bool) -> Optio
                     index_of(&packet).is_some_and(|index| held.contains(&index)) && !packet.is_retry(&upload);
                 packet.delayed_by(&[0.0, held_ms][..=is_held.into()], layout)
             }
-            Scene::Layers | Scene::ShortLayers => {
-                let mut taps = [*[A, B].choose(rng).unwrap(), *[C, D].choose(rng).unwrap()];
-                taps.rotate_left(usize::from(!packet.is_clients()));
-                packet.along(&taps, 2)
-            }
+            Scene::Layers | Scene::ShortLayers => sprayed_twice(&packet, rng),
         });
         let (packets, bytes) = &mut truth[usize::from(!packet.is_clients())];
         (*packets, *bytes) = (*packets + 1, *bytes + u64::from(packet.sighting.segment.len));
     }
-    let record = record(&shifted(&all, C, offset_ms));
+    let all_records = records(&shifted(&all, C, offset_ms));
+    let [record] = &all_records[..] else {
+        return all_records.iter().any(|own| own.partial_reasons.is_empty()).then_some(true);
+    };
     let (c2s, lost) = (&record.c2s, upload.lost.len() as u32);
     let has_wrong_retransmissions = c2s
         .retransmissions
@@ -140,42 +146,82 @@ fn a_ttl_that_changes_by_one_changes_no_count() {
     assert_bounds(Scene::TtlChangeByOne, [[0, 0]; 3]);
 }
 
-/// With clocks within 3 ms no record may be wrong or marked. With far ones, so many may be wrong for each kind of headers.
+/// No record may be wrong, and with clocks within 3 ms none may be marked.
 #[track_caller]
-fn assert_right(scene: Scene, with_far_clock: [u64; 3]) {
-    assert_bounds(scene, with_far_clock.map(|most| [0, most]));
+fn assert_right(scene: Scene) {
+    assert_bounds(scene, [[0, 0]; 3]);
     let bare = Stack { has_ids: false, has_timestamps: false };
     assert!((0..UPLOADS).all(|seed| is_wrong(scene, seed, bare, false).is_some()), "a record is marked");
 }
 
 #[test]
 fn a_move_to_other_taps_changes_no_count() {
-    assert_right(Scene::Move(0), [0, 1, 0]);
-    assert_right(Scene::MoveToOneTap(0), [0, 2, 0]);
+    assert_right(Scene::Move(0));
+    assert_right(Scene::MoveToOneTap(0));
 }
 
 #[test]
 fn a_move_to_a_longer_or_shorter_route_changes_no_count() {
-    assert_right(Scene::Move(3), [0; 3]);
-    assert_right(Scene::MoveToOneTap(-1), [0, 2, 0]);
+    assert_right(Scene::Move(3));
+    assert_right(Scene::MoveToOneTap(-1));
 }
 
 #[test]
 fn sprayed_layers_change_no_count() {
-    assert_right(Scene::Layers, [0; 3]);
-    assert_right(Scene::ShortLayers, [1, 2, 2]);
+    assert_right(Scene::Layers);
+    assert_right(Scene::ShortLayers);
+}
+
+/// These seeds are too rare for the tests above.
+#[test]
+fn bare_headers_and_a_far_clock_give_a_right_count_or_a_mark() {
+    let bare = Stack { has_ids: false, has_timestamps: false };
+    for (scene, seed, expected) in [
+        // A retransmission shows before its original.
+        (Scene::Move(3), 2_876, Some(false)),
+        // Four look like copies on the new route.
+        (Scene::MoveToOneTap(-1), 1_876, None),
+        // The taps that came late have the last packets.
+        (Scene::Layers, 1_241, Some(false)),
+        // A retransmission shows before the SYN, and its request at another tap.
+        (Scene::ShortLayers, 2_265, None),
+    ] {
+        assert_eq!(is_wrong(scene, seed, bare, true), expected, "{scene:?}");
+    }
+}
+
+fn through_two_layers(packets: &[Packet], rng: &mut StdRng) -> Vec<Sighting> {
+    packets.iter().flat_map(|packet| sprayed_twice(packet, rng)).collect()
 }
 
 #[test]
-#[should_panic(expected = "are wrong")]
-fn a_move_changes_no_count_although_the_clocks_are_far_apart() {
-    assert_right(Scene::MoveToOneTap(0), [0; 3]);
+fn sprayed_layers_whose_first_keeps_the_order_have_all_their_counts() {
+    for (seed, upload) in (0..50).flat_map(|seed| Upload::all(&[20, 50]).map(|own| (seed, own))) {
+        let shown = through_two_layers(&upload.packets(), &mut StdRng::seed_from_u64(seed));
+        let [level, longer] = [0.0, 1.0].map(|ms| record(&shifted(&shown, B, ms)).c2s);
+        assert_eq!((level.reordered, level.lost_between_taps), (Some(0), Some(0)), "{seed} {upload:?}");
+        assert_eq!((longer.reordered, longer.lost_between_taps), (None, Some(0)), "{seed} {upload:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "are wrong")]
-fn sprayed_layers_change_no_count_of_a_short_connection_although_the_clocks_are_far_apart() {
-    assert_right(Scene::ShortLayers, [0; 3]);
+fn dsacks_report_the_repeats_of_both_branches_of_a_layer() {
+    let [upload, ..] = Upload::all(&[]);
+    let (mut packets, end_ms) = (upload.packets(), upload.sent_ms(95));
+    // The last ACKs are held up, so the last burst is sent again.
+    let is_held = |own: &Packet| !own.is_clients() && own.sighting.ms() > end_ms;
+    packets.iter_mut().filter(|own| is_held(own)).for_each(|own| own.sighting = own.sighting.later(320.0));
+    for index in 84..96 {
+        let (ms, seq, id) = (end_ms + 220.0 + f64::from(index), 1_000 + index * SEGMENT_BYTES, index as u16);
+        let again = client(ms, "A", seq, 5_000, SEGMENT_BYTES).id(200 + id);
+        let report = server(ms + 50.0, "A", 5_000, 97_000, 0).sacking(seq, seq + SEGMENT_BYTES, Marks::DSACK);
+        let both = [again, report.id(7_100 + id)].map(|own| own.stamped(1_000 + own.ms() as u32, 0));
+        packets.extend(both.map(|sighting| Packet { sighting, is_lost: false }));
+    }
+    for seed in 0..50 {
+        let c2s = record(&through_two_layers(&packets, &mut StdRng::seed_from_u64(seed))).c2s;
+        assert_eq!(outcome(&c2s), [12, 12, 0].map(Some), "{seed}");
+    }
 }
 
 /// With bare headers a forwarded segment looks just like a retransmission.

@@ -226,7 +226,9 @@ impl LatestPacket<'_> {
             segment.ip_id == 0 || segment.ip_id.wrapping_sub(self.fingerprint.ip_id) > MAX_IDS_APART;
         let is_asked_for =
             self.context.peer_repeats_ack && self.context.ack.is_none_or(|ack| segment.end().is_after(ack));
-        self.has_newer_headers_than(segment) || (lacks_id && !is_asked_for)
+        let is_of_later_tick =
+            sender.has(SeenFlags::SENT_FIRST) && outlasts_tick(segment, self.time - self.context.origin.time);
+        self.has_newer_headers_than(segment) || (lacks_id && !is_asked_for && !is_of_later_tick)
     }
 
     /// No timer retransmits a SYN within the time of a late copy (RFC 6298, section 2.1). But a challenge ACK

@@ -13,6 +13,9 @@ use super::vantage::Vantage;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::sequence::Stream;
 
+/// A mirror is proved by as many copies as it would have among so many sightings, however few there are.
+const TELLING_SIGHTINGS: u64 = 64;
+
 impl Vantages {
     /// Whether a probe has reached a second vantage with the TTL of a first one, as it does across a bridge.
     fn has_bridge(&self) -> bool {
@@ -70,6 +73,16 @@ impl Vantages {
             && self.list.iter().all(|vantage| vantage.active && vantage.ttl == self.list[0].ttl)
             && (sightings / 3..sightings - sightings / 3).contains(&self.copies)
             && self.on_route().count() > 2
+    }
+
+    /// Whether a tap's few copies without IP IDs may as well be retransmissions, whose requests have taken another branch.
+    fn doubts_mirror(&self, sender: &HalfConnection) -> bool {
+        self.list.len() >= LEAST_LAYERED
+            && sender.fingerprint.ip_id == 0
+            && self.duplicates.as_ref().is_some_and(|own| {
+                !own.is_suspicion() && !own.is_proved_mirror(sender.sightings.max(TELLING_SIGHTINGS))
+            })
+            && self.list.iter().all(|own| self.list.iter().filter(|other| other.ttl == own.ttl).count() > 1)
     }
 
     /// Whether they only share the packets out. Bare duplicate ACKs at such taps match by chance.
@@ -144,10 +157,14 @@ impl FullState {
             let ((sender, peer), has_frames) =
                 (self.pair(side), self.payloads[side as usize].has_longer_frames());
             sender.vantages.as_ref().is_some_and(|own| {
-                (own.doubts_packets(peer)
+                ((own.doubts_packets(peer)
+                    || own.doubts_crossings(sender, peer)
+                    || own.doubts_mirror(sender))
                     && own.layered_count(sender).is_none()
                     && own.volume_of_two_routes(sender, peer).is_none()
-                    && !own.is_one_layer(is_sprayed)
+                    && !own.is_one_layer(
+                        is_sprayed || peer.vantages.as_deref().is_some_and(Vantages::has_sprayed_layer),
+                    )
                     && !own.all_show_each(sender)
                     && !own.has_whole_vantage(sender))
                     && own.volume_in_series(sender, peer, has_frames).is_none()

@@ -25,6 +25,8 @@ pub struct LayeredCount {
     pub counters: SequenceCounters,
     /// What was lost between the first layer and the last that has shown everything, if there are two such.
     lost_between: Option<u32>,
+    /// The first layer's taps disagree on the order of some segments.
+    pub is_disordered: bool,
     is_sprayed: bool,
     has_turns: bool,
     has_moved: bool,
@@ -34,7 +36,7 @@ impl LayeredCount {
     /// Whether the loss that the vantages have found `on_links` stands. No link joins two sprayed layers.
     pub fn agrees_with(&self, on_links: Option<LossBetweenTaps>) -> bool {
         let most = self.lost_between.filter(|_| self.has_turns).unwrap_or(self.counters.repeats);
-        self.has_moved || (!self.is_sprayed && on_links.is_none_or(|own| own.lost <= most))
+        self.has_moved || (!self.is_sprayed && on_links.is_some_and(|own| own.lost <= most))
     }
 
     /// The loss between taps, given what the vantages have found `on_links`.
@@ -91,7 +93,8 @@ impl Vantages {
         // What a vantage has been credited with may have passed the new one.
         self.restart_resends(sender, segment, context);
         let has_own_streams = self.in_series() && self.active().count() > 1;
-        for (own, shown) in self.list.iter().zip(census).filter(|(own, _)| own.active) {
+        for (at, (own, shown)) in self.list.iter().zip(census).enumerate().filter(|(_, (own, _))| own.active)
+        {
             let mut stream =
                 if has_own_streams && own.has_position { &own.stream } else { &sender.stream }.clone();
             if !has_own_streams && self.active().any(|other| other.ttl == 0) && self.active().count() > 1 {
@@ -119,7 +122,7 @@ impl Vantages {
                 tap: own.tap,
                 next,
                 lag: own.lag,
-                has_skipped: false,
+                has_skipped: !has_own_streams && self.skippers.contains(at),
                 volume: shown,
             });
             layer.volume = layer.volume + shown;
@@ -180,6 +183,17 @@ impl Vantages {
         })
     }
 
+    /// The counts of the sprayed layer with this TTL. No one of its vantages knows all of its repeats.
+    #[inline]
+    pub fn counters_of_layer(&self, ttl: u8) -> Option<SequenceCounters> {
+        let layer = self.layers().iter().find(|own| own.ttl == ttl && own.shares_out() && own.is_sprayed());
+        layer.filter(|_| self.in_series()).map(|own| own.stream.counters())
+    }
+
+    pub(in crate::dedup::vantages) fn has_sprayed_layer(&self) -> bool {
+        self.layers().iter().any(Layer::is_sprayed)
+    }
+
     /// Whether several taps with this TTL are counted as a layer. Any may have an unknown one.
     #[inline]
     pub(in crate::dedup::vantages) fn counts_layer(&self, ttl: u8) -> bool {
@@ -231,9 +245,10 @@ impl Vantages {
             volume: Volume { repeats: counters.retransmissions.into(), ..first.volume },
             counters,
             lost_between,
+            is_disordered: first.is_disordered,
             has_turns: first.has_turns,
-            has_moved: self.has_left_first_route(sender),
-            is_sprayed: first.branches.iter().filter(|own| own.has_skipped).count() > 1,
+            has_moved: self.has_left_first_route(sender) && !first.is_sprayed(),
+            is_sprayed: first.is_sprayed(),
         })
     }
 }

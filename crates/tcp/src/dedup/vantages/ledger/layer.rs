@@ -24,9 +24,11 @@ pub(super) struct Layer {
     pub(super) twins: u32,
     /// A tap has shown a packet after another had joined.
     pub(super) has_turns: bool,
+    /// A tap has shown a segment in order after another had shown a later one.
+    pub(super) is_disordered: bool,
 }
 
-stored_struct!(Layer { ttl, stream, volume, newest, branches, twins, has_turns });
+stored_struct!(Layer { ttl, stream, volume, newest, branches, twins, has_turns, is_disordered });
 
 /// One tap of a layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,9 +76,9 @@ impl Layer {
         };
         sighting.count(&mut self.stream, &mut own.lag, context);
         let skips_shown = self.stream.first_hole_in(own.next, own.next + 1).is_none();
-        own.has_skipped |= segment.len > 0
-            && seq.is_after(own.next)
-            && (skips_shown || sighting.fills_in_order() && coverage.opener.is_some());
+        let is_overtaken = segment.len > 0 && sighting.fills_in_order() && coverage.opener.is_some();
+        own.has_skipped |= segment.len > 0 && seq.is_after(own.next) && (skips_shown || is_overtaken);
+        self.is_disordered |= is_overtaken;
         (own.next, self.newest) = (own.next.later(segment.end()), self.newest.later(&headers));
     }
 
@@ -96,6 +98,10 @@ impl Layer {
     /// Whether it has several taps, and they seldom show the same packet.
     pub(super) fn shares_out(&self) -> bool {
         self.branches.len() > 1 && i64::from(self.twins) * PACKETS_PER_TWIN < self.volume.packets
+    }
+
+    pub(super) fn is_sprayed(&self) -> bool {
+        self.branches.iter().filter(|own| own.has_skipped).count() > 1
     }
 
     pub(super) fn shows_all_of(&self, union: &Stream) -> bool {

@@ -6,7 +6,7 @@
 use crosstap_packet::{Flags, Segment};
 
 use super::verdict::LEAST_BARE_MATCHES;
-use super::{Ledger, Likeness, Showing, Volume};
+use super::{Findings, Ledger, Likeness, Showing, Volume};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::vantages::Vantages;
 use crate::dedup::vantages::vantage::Vantage;
@@ -51,17 +51,48 @@ impl Vantages {
 
     /// Whether only the latecomers have shown the direction's end, and no packet has passed the others too.
     pub(super) fn has_left_first_route(&self, sender: &HalfConnection) -> bool {
+        self.has_two_routes() && self.ends_at_latecomers(sender)
+    }
+
+    fn ends_at_latecomers(&self, sender: &HalfConnection) -> bool {
         let is_at_end =
             |own: &Vantage| self.is_at_end(own, sender) && own.highest_ack() == sender.highest_ack();
-        self.has_two_routes()
-            && self.route(true).all(|(_, own)| is_at_end(own))
-            && !self.route(false).any(|(_, own)| is_at_end(own))
+        self.route(true).all(|(_, own)| is_at_end(own)) && !self.route(false).any(|(_, own)| is_at_end(own))
+    }
+
+    /// Whether the other direction has left its first route for this one's latecomers.
+    fn is_followed_by(&self, peer: &HalfConnection) -> bool {
+        peer.vantages.as_deref().is_some_and(|other| {
+            other.has_left_first_route(peer)
+                && self.route(true).all(|(_, own)| other.route(true).any(|(_, late)| late.tap == own.tap))
+        })
+    }
+
+    /// Whether the bare packets that seem to have passed both routes may as well be retransmissions after a move.
+    pub(in crate::dedup::vantages) fn doubts_crossings(
+        &self,
+        sender: &HalfConnection,
+        peer: &HalfConnection,
+    ) -> bool {
+        self.has_latecomers()
+            && (LEAST_BARE_MATCHES..u8::MAX.into()).contains(&self.crossings())
+            && self.ends_at_latecomers(sender)
+            && self.is_followed_by(peer)
+    }
+
+    /// Whether a clock that is ahead may have shown a retransmission on the new route before its original on the old one.
+    /// It has then filled a hole, and may have counted again when the original came.
+    pub fn may_have_resent_early(&self) -> bool {
+        self.crossings() > 0 && self.ledger().is_some_and(|ledger| ledger.has(Findings::FILLS))
+    }
+
+    fn crossings(&self) -> u32 {
+        self.recount.as_ref().map_or(0, |own| own.crossings.into())
     }
 
     #[inline]
     fn has_two_routes(&self) -> bool {
-        self.has_latecomers()
-            && self.recount.as_ref().is_some_and(|own| u32::from(own.crossings) < LEAST_BARE_MATCHES)
+        self.has_latecomers() && self.crossings() < LEAST_BARE_MATCHES
     }
 
     /// The latecomers or the others, with their indexes.
@@ -74,12 +105,10 @@ impl Vantages {
     #[inline]
     pub fn volume_of_two_routes(&self, sender: &HalfConnection, peer: &HalfConnection) -> Option<Volume> {
         // A new route that has had only retransmissions or duplicate ACKs shows in the other direction.
-        let follows = |other: &Vantages| {
-            other.has_left_first_route(peer)
-                && self.route(true).all(|(_, own)| other.route(true).any(|(_, late)| late.tap == own.tap))
-        };
+        // So do sprayed taps, of which any may come late and have the last packet.
         if !self.has_two_routes()
-            || !(self.has_left_first_route(sender) || peer.vantages.as_deref().is_some_and(follows))
+            || !(self.ends_at_latecomers(sender) || self.is_followed_by(peer))
+            || peer.vantages.as_deref().is_some_and(Vantages::has_sprayed_layer)
         {
             return None;
         }

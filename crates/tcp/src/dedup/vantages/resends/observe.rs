@@ -127,7 +127,9 @@ impl Vantages {
             has_older_headers || silence > context.lag
         };
         let has_original = |own: &Vantage| {
-            (own.has_position && is_older(own))
+            // An early clock may have shown the retry in a merged frame, which has the IP ID of its first part.
+            let has_shown_retry = own.repeats() >= self.list[at].repeats();
+            (own.has_position && is_older(own) && !has_shown_retry)
                 && !own.stream.start.is_after(segment.seq())
                 && !segment.end().is_after(own.stream.next)
                 && own.stream.first_hole_in(segment.seq(), segment.end()).is_none()
