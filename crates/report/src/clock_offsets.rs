@@ -1,6 +1,7 @@
 //! The taps' clock offsets in a summary.
 //!
-//! A clock that was found to be wrong has its offset there. The others are placed by the least delays of asymmetric connections.
+//! A clock that was found to be wrong has its last correction there. The others are placed by the least delays of asymmetric
+//! connections. A corrected tap's delays bound nothing, since they may be from before that correction.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -12,7 +13,7 @@ use crosstap_timing::SignedMicros;
 pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
     let (tables, wrong) = (&summary.tables, &summary.clock_corrections);
     let taps = tables.aggregates(Scope::Tap).rows().iter().map(|&((tap, _), _)| tap);
-    let taps = Vec::from_iter(BTreeSet::from_iter(taps.chain(wrong.keys().copied())));
+    let taps = Vec::from_iter(BTreeSet::from_iter(taps.filter(|tap| !wrong.contains_key(tap))));
     let mut bounds = Bounds::none(taps.len());
     for ((from, to), link) in tables.links.rows() {
         if let (Ok(from), Ok(to), Some(delay_us)) =
@@ -21,12 +22,9 @@ pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
             bounds.add(from, to, SignedMicros::from_micros(delay_us.into()));
         }
     }
-    let clocks = taps.iter().map(|tap| Clock { doubt: wrong.contains_key(tap).into(), ..Clock::default() });
-    let found = bounds.offsets(&bounds.solve(&Vec::from_iter(clocks)));
-    let offset = |(&tap, found): (&NameId, Option<Offset>)| {
-        let known = wrong.get(&tap).map(|&ahead| Offset { ahead, error: found.and_then(|own| own.error) });
-        let sound = (!wrong.is_empty()).then_some(Offset { ahead: SignedMicros::ZERO, error: None });
-        Some((tap, known.or(found).or(sound)?))
-    };
-    taps.iter().zip(found).filter_map(offset).collect()
+    let found = bounds.offsets(&bounds.solve(&vec![Clock::default(); taps.len()]));
+    let unbounded = |ahead| Offset { ahead, error: None };
+    let sound = (!wrong.is_empty()).then_some(unbounded(SignedMicros::ZERO));
+    let others = taps.iter().zip(found).filter_map(|(&tap, found)| Some((tap, found.or(sound)?)));
+    others.chain(wrong.iter().map(|(&tap, &ahead)| (tap, unbounded(ahead)))).collect()
 }

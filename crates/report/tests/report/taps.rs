@@ -4,7 +4,7 @@ use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
 use crosstap_report::{Query, ReportKind, parse_time, report};
 use crosstap_sink::roll_up;
 use crosstap_testkit::{PushWhole, RecordMaker};
-use crosstap_timing::{CaptureTime, HOUR, MICROSECOND, MILLISECOND, Micros, SECOND};
+use crosstap_timing::{CaptureTime, HOUR, MICROSECOND, MILLISECOND, Micros, SECOND, SignedMicros};
 use serde_json::json;
 
 use crate::fixture::{Fixture, TAPS, options};
@@ -19,6 +19,23 @@ async fn a_wrong_clock_stands_out_from_its_peers() {
             (row["clock_offset_us"].as_i64().unwrap() - i64::from(RecordMaker::clock_offset_us(tap))).abs();
         assert!(miss <= row["clock_error_us"].as_i64().unwrap() && miss < 1000, "{row}");
     }
+}
+
+#[tokio::test]
+async fn a_corrected_clock_has_no_margin_since_its_delays_may_be_from_before_the_correction() {
+    let fixture = Fixture::full().await;
+    let before = fixture.report(ReportKind::Taps, &Query::default()).await;
+    let (tap, site) = (before[0]["tap"].as_str().unwrap().into(), before[0]["site"].as_str().unwrap().into());
+    let clock_correction = SignedMicros::from_micros(31_000);
+    let health = TapHealth { tap, site, clock_correction, ..TapHealth::default() };
+    fixture.publish(&[health_file("n1-corrected", fixture.records[0].last_seen, &[health])]).await;
+    let rows = fixture.report(ReportKind::Taps, &Query::default()).await;
+    let (corrected, others): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row["tap"] == before[0]["tap"]);
+    assert_eq!(
+        json!([corrected[0]["clock_offset_us"], corrected[0]["clock_error_us"]]),
+        json!([31_000, null])
+    );
+    assert!(others.iter().all(|row| row["clock_error_us"].is_i64()), "{others:?}");
 }
 
 fn at(time: &str) -> CaptureTime {
