@@ -253,7 +253,7 @@ groups:
       - record: crosstap:traffic_fresh
         expr: abs(time() - crosstap_traffic_minute_end_seconds) < 180
 
-      # The rows that are watched. Add "site" or "group" to be alerted for those too.
+      # The rows that are watched. Add "site", "group" or "asn" to be alerted for those too.
       - record: crosstap:traffic_watched
         expr: crosstap_traffic_whole{by=~"total|tap"} and on (job, instance) crosstap:traffic_fresh
 
@@ -302,6 +302,31 @@ groups:
         annotations:
           summary: Link {{ $labels.link }} lost {{ humanizePercentage $value }} of its segments in a minute.
           console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=links&link={{ urlquery $labels.link }}&range=15m'
+
+      - record: crosstap:traffic_retransmitted_ratio:watched
+        expr: crosstap_traffic_retransmitted_ratio{by=~"group|asn"} and on (job, instance) crosstap:traffic_fresh
+
+      - record: crosstap:traffic_retransmitted_ratio:usual
+        expr: quantile_over_time(0.5, crosstap:traffic_retransmitted_ratio:watched[1h] offset 1m)
+
+      # Twice the usual share and half a point more, by three standard deviations, in two minutes running. A missing tap can
+      # raise the share only by hiding much of the row's traffic.
+      - alert: CrosstapLossRise
+        expr: >
+          crosstap:traffic_retransmitted_ratio:watched > 2 * crosstap:traffic_retransmitted_ratio:usual
+          and crosstap:traffic_retransmitted_ratio:watched > crosstap:traffic_retransmitted_ratio:usual + 0.005
+          and crosstap_traffic_retransmissions - crosstap:traffic_retransmitted_ratio:usual * crosstap_traffic_established_packets
+            > clamp_min(3 * crosstap_traffic_retransmissions_deviation, 20)
+          and (
+            crosstap_traffic_whole == 1
+            or crosstap_traffic_established_packets
+              > 0.6 * quantile_over_time(0.5, crosstap_traffic_established_packets{by=~"group|asn"}[1h] offset 1m)
+          )
+        for: 90s
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ with $labels.asn }}AS{{ . }}{{ else }}Group {{ $labels.group }}{{ end }} retransmits {{ humanizePercentage $value }} of its packets, over twice the usual share.'
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=changes&range=15m'
 
       - alert: CrosstapNatDropsSyns
         expr: >
@@ -352,7 +377,7 @@ groups:
           or on (job, instance) crosstap:traffic_failed_attempts:flooded
         labels: {severity: warning}
         annotations:
-          summary: '{{ humanize $value }} attempts to connect failed in a minute at {{ or $labels.tap $labels.site $labels.group "all taps" }}, as in a SYN flood.'
+          summary: '{{ humanize $value }} attempts to connect failed in a minute at {{ or $labels.tap $labels.site $labels.group $labels.asn "all taps" }}, as in a SYN flood.'
           console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       # The shortfall must be 20 connections and five standard deviations, so that a quiet tap's chance is no alert.
@@ -365,7 +390,7 @@ groups:
           unless crosstap:traffic_failed_attempts:flooded
         labels: {severity: warning}
         annotations:
-          summary: Only {{ humanizePercentage $value }} of attempts to connect succeed at {{ or $labels.tap $labels.site $labels.group "all taps" }}, far fewer than usual.
+          summary: Only {{ humanizePercentage $value }} of attempts to connect succeed at {{ or $labels.tap $labels.site $labels.group $labels.asn "all taps" }}, far fewer than usual.
           console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       # This `for` and the next wait for a second minute.
@@ -376,7 +401,7 @@ groups:
         for: 90s
         labels: {severity: warning}
         annotations:
-          summary: Round trips at {{ or $labels.tap $labels.site $labels.group "all taps" }} have risen to {{ humanizeDuration $value }}.
+          summary: Round trips at {{ or $labels.tap $labels.site $labels.group $labels.asn "all taps" }} have risen to {{ humanizeDuration $value }}.
           console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       - alert: CrosstapAsymmetryChanged
@@ -386,7 +411,7 @@ groups:
         for: 90s
         labels: {severity: warning}
         annotations:
-          summary: Routes have changed at {{ or $labels.tap $labels.site $labels.group "all taps" }}, where {{ humanizePercentage $value }} of new connections are now asymmetric.
+          summary: Routes have changed at {{ or $labels.tap $labels.site $labels.group $labels.asn "all taps" }}, where {{ humanizePercentage $value }} of new connections are now asymmetric.
           console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       # A new cluster's first figures take up to 100 s.

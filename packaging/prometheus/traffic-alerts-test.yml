@@ -42,6 +42,85 @@ tests:
               console: http://c:8470/?view=links&link=a%3Eb&range=15m
       - {alertname: CrosstapLinkDead, eval_time: 3m}
 
+  - name: loss in a system or a group fires, unless it is one burst, one minute, or what a missing tap has left
+    interval: 1m
+    input_series:
+      - series: 'crosstap_traffic_minute_end_seconds{job="crosstap-console", instance="c:8470"}'
+        values: -40+60x20
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="asn", asn="64500"}'
+        values: 1x15
+      - series: 'crosstap_traffic_established_packets{job="crosstap-console", instance="c:8470", by="asn", asn="64500"}'
+        values: 100000x15
+      - series: 'crosstap_traffic_retransmissions{job="crosstap-console", instance="c:8470", by="asn", asn="64500"}'
+        values: 200x10 2000x4
+      - series: 'crosstap_traffic_retransmitted_ratio{job="crosstap-console", instance="c:8470", by="asn", asn="64500"}'
+        values: 0.002x10 0.02x4
+      - series: 'crosstap_traffic_retransmissions_deviation{job="crosstap-console", instance="c:8470", by="asn", asn="64500"}'
+        values: 30x10 100x4
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="group", group="beside-a-gap"}'
+        values: 1x10 0x4
+      - series: 'crosstap_traffic_established_packets{job="crosstap-console", instance="c:8470", by="group", group="beside-a-gap"}'
+        values: 100000x15
+      - series: 'crosstap_traffic_retransmissions{job="crosstap-console", instance="c:8470", by="group", group="beside-a-gap"}'
+        values: 200x10 2000x4
+      - series: 'crosstap_traffic_retransmitted_ratio{job="crosstap-console", instance="c:8470", by="group", group="beside-a-gap"}'
+        values: 0.002x10 0.02x4
+      - series: 'crosstap_traffic_retransmissions_deviation{job="crosstap-console", instance="c:8470", by="group", group="beside-a-gap"}'
+        values: 30x10 100x4
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="group", group="one-burst"}'
+        values: 1x15
+      - series: 'crosstap_traffic_established_packets{job="crosstap-console", instance="c:8470", by="group", group="one-burst"}'
+        values: 100000x15
+      - series: 'crosstap_traffic_retransmissions{job="crosstap-console", instance="c:8470", by="group", group="one-burst"}'
+        values: 200x10 2000x4
+      - series: 'crosstap_traffic_retransmitted_ratio{job="crosstap-console", instance="c:8470", by="group", group="one-burst"}'
+        values: 0.002x10 0.02x4
+      - series: 'crosstap_traffic_retransmissions_deviation{job="crosstap-console", instance="c:8470", by="group", group="one-burst"}'
+        values: 30x10 1800x4
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="group", group="one-minute"}'
+        values: 1x15
+      - series: 'crosstap_traffic_established_packets{job="crosstap-console", instance="c:8470", by="group", group="one-minute"}'
+        values: 100000x15
+      - series: 'crosstap_traffic_retransmissions{job="crosstap-console", instance="c:8470", by="group", group="one-minute"}'
+        values: 200x10 2000 200x3
+      - series: 'crosstap_traffic_retransmitted_ratio{job="crosstap-console", instance="c:8470", by="group", group="one-minute"}'
+        values: 0.002x10 0.02 0.002x3
+      - series: 'crosstap_traffic_retransmissions_deviation{job="crosstap-console", instance="c:8470", by="group", group="one-minute"}'
+        values: 30x10 100 30x3
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="group", group="hidden"}'
+        values: 1x10 0x4
+      - series: 'crosstap_traffic_established_packets{job="crosstap-console", instance="c:8470", by="group", group="hidden"}'
+        values: 100000x10 10000x4
+      - series: 'crosstap_traffic_retransmissions{job="crosstap-console", instance="c:8470", by="group", group="hidden"}'
+        values: 200x15
+      - series: 'crosstap_traffic_retransmitted_ratio{job="crosstap-console", instance="c:8470", by="group", group="hidden"}'
+        values: 0.002x10 0.02x4
+      - series: 'crosstap_traffic_retransmissions_deviation{job="crosstap-console", instance="c:8470", by="group", group="hidden"}'
+        values: 30x15
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="group", group="always-lossy"}'
+        values: 1x15
+      - series: 'crosstap_traffic_established_packets{job="crosstap-console", instance="c:8470", by="group", group="always-lossy"}'
+        values: 100000x15
+      - series: 'crosstap_traffic_retransmissions{job="crosstap-console", instance="c:8470", by="group", group="always-lossy"}'
+        values: 2000x15
+      - series: 'crosstap_traffic_retransmitted_ratio{job="crosstap-console", instance="c:8470", by="group", group="always-lossy"}'
+        values: 0.02x15
+      - series: 'crosstap_traffic_retransmissions_deviation{job="crosstap-console", instance="c:8470", by="group", group="always-lossy"}'
+        values: 100x15
+    alert_rule_test:
+      - {alertname: CrosstapLossRise, eval_time: 12m15s}
+      - alertname: CrosstapLossRise
+        eval_time: 12m45s
+        exp_alerts:
+          - exp_labels: {severity: warning, job: crosstap-console, instance: "c:8470", by: asn, asn: "64500"}
+            exp_annotations:
+              summary: AS64500 retransmits 2% of its packets, over twice the usual share.
+              console: http://c:8470/?view=changes&range=15m
+          - exp_labels: {severity: warning, job: crosstap-console, instance: "c:8470", by: group, group: beside-a-gap}
+            exp_annotations:
+              summary: Group beside-a-gap retransmits 2% of its packets, over twice the usual share.
+              console: http://c:8470/?view=changes&range=15m
+
   - name: a NAT that drops 5% of its SYNs fires, and one that drops 1% does not
     interval: 1m
     input_series:

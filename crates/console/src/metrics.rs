@@ -23,7 +23,7 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 /// A metric's name, the reports' column that it shows, what that is divided by, and its help.
 type Metric = (&'static str, &'static str, f64, &'static str);
 
-const OF_PLACES: [Metric; 16] = [
+const OF_PLACES: [Metric; 17] = [
     ("whole", "whole", 1.0, "0 if some of the minute's traffic is missing, so that counts are too low"),
     ("packets", "all_packets", 1.0, "All packets in the minute"),
     ("attempts", "attempts", 1.0, "Attempts to connect"),
@@ -35,6 +35,12 @@ const OF_PLACES: [Metric; 16] = [
     ("established_bytes", "bytes", 1.0, "Payload of established connections"),
     ("retransmissions", "retransmissions", 1.0, "Retransmissions of established connections"),
     ("retransmitted_ratio", "retransmitted_pct", 100.0, "Their share of those connections' packets"),
+    (
+        "retransmissions_deviation",
+        "deviation",
+        1.0,
+        "The standard deviation that their bursts give their number",
+    ),
     ("capture_gaps", "capture_gaps", 1.0, "What arrived but no tap showed"),
     ("rtt_mean_seconds", "rtt_mean_us", 1e6, "The mean of connections' mean round trips"),
     ("rtt_base_seconds", "rtt_base_us", 1e6, "The mean of new connections' lowest round trips"),

@@ -5,6 +5,8 @@ mod changes;
 mod clock_offsets;
 mod community_id;
 mod compare;
+mod cut;
+mod cut_rows;
 mod dead_links;
 mod drops;
 mod error;

@@ -14,8 +14,14 @@ use crate::late::LateMinutes;
 use crate::time::now;
 
 /// Selects only the small tables. Those include the feeds' health, absences and pauses.
-pub const SMALLEST: Wanted =
-    Wanted { scope: Some(Scope::Total), links: false, servers: false, revisions: false, ..Wanted::ALL };
+pub const SMALLEST: Wanted = Wanted {
+    scope: Some(Scope::Total),
+    links: false,
+    servers: false,
+    revisions: false,
+    cuts: false,
+    ..Wanted::ALL
+};
 
 /// How many minutes are read at once. Each holds a table of tap pairs, about 5 MB for 140 taps.
 pub const MINUTES_AT_ONCE: usize = 16;

@@ -10,7 +10,8 @@ use futures::TryStreamExt;
 use crate::{Query, RecordFilter, ReportError, TimeRange, load};
 
 const NAMES_LISTED: usize = 8;
-const NAMES_ONLY: Wanted = Wanted { scope: Some(Scope::Site), links: false, servers: false, ..Wanted::ALL };
+const NAMES_ONLY: Wanted =
+    Wanted { scope: Some(Scope::Site), links: false, servers: false, cuts: false, ..Wanted::ALL };
 
 #[derive(Default)]
 struct KnownNames {

@@ -52,7 +52,7 @@ pub enum By {
     /// A tap that saw the client's packets, and one that saw the server's
     Pair,
     Site,
-    /// A group of the prefix list
+    /// A group of the prefix list. With --link or --asn, its part of that one
     Group,
     /// An autonomous system
     #[value(alias = "as")]
@@ -122,7 +122,7 @@ impl Query {
         self.group.is_some() || self.asn.is_some()
     }
 
-    /// The kind of rows, and the summaries' table that they come from.
+    /// The kind of rows, and the summaries' table that they come from, if the question is no [`Cut`](crate::cut::Cut).
     pub(crate) fn plan(&self, kind: ReportKind) -> Result<(By, Scope), ReportError> {
         let refuse = |problem| Err(ReportError::Question(problem));
         let by = self.by.unwrap_or(match kind {
@@ -143,8 +143,6 @@ impl Query {
         let is_narrowed = self.tap.is_some() || self.site.is_some() || self.names_addresses();
         if self.time.is_backwards() {
             return refuse(BACKWARDS);
-        } else if self.group.is_some() && self.asn.is_some() {
-            return refuse("autonomous systems are not counted by group; leave out one or the other");
         } else if matches!(kind, ReportKind::Taps | ReportKind::Gaps) && by != By::Tap {
             return refuse(
                 "this report has its rows by tap, so it takes none of --by, --group, --asn and --link",
@@ -157,11 +155,11 @@ impl Query {
             return refuse("besides the links report, only the loss and rtt reports know links");
         } else if self.link.is_some() && is_narrowed {
             return refuse(
-                "one link cannot be narrowed to a tap, a site, a group or an autonomous system; leave out either the link or those",
+                "one link cannot be narrowed to a tap, a site or an autonomous system; leave out either the link or those",
             );
         } else if self.link.is_some() && is_of_places {
             return refuse(
-                "--link goes with --by link, total, minute, hour, day, week, client, server, client-prefix or server-prefix",
+                "--link goes with --by link, group, total, minute, hour, day, week, client, server, client-prefix or server-prefix",
             );
         } else if self.ranks_addresses() && kind == ReportKind::Rtt {
             return refuse(
@@ -176,14 +174,16 @@ impl Query {
                 "of addresses, the handshakes report has only rows --by server, server-prefix, asn or group",
             );
         } else if kind == ReportKind::Links && is_of_places {
-            return refuse("the links report has rows by link; the loss and rtt reports have these");
+            return refuse(
+                "the links report has rows by link and group; the loss and rtt reports have these",
+            );
         } else if self.link.is_none()
             && kind.has_loss()
             && (is_of_clients || by == By::Prefix || kind == ReportKind::Links && by != By::Link)
         {
             return refuse("these rows are of one link, so name it with --link");
-        } else if by == By::Link && self.names_addresses() {
-            return refuse("links are not counted by prefix group or autonomous system; leave that out");
+        } else if by == By::Link && self.asn.is_some() {
+            return refuse("links are not counted by autonomous system; leave that out");
         } else if matches!(by, By::Server | By::Prefix) && is_narrowed {
             return refuse("summaries do not split servers by tap, site or group; ask the records instead");
         }
@@ -205,7 +205,7 @@ impl Query {
             (By::Site, true, _, None) => return refuse("--tap cannot narrow a site's row; use --by tap"),
             _ if by == By::Asn || self.asn.is_some() => {
                 return refuse(
-                    "autonomous systems are not counted by tap, site or group; leave out one or the other",
+                    "autonomous systems are not counted by tap or site; leave out one or the other",
                 );
             }
             _ => {

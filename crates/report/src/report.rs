@@ -10,6 +10,7 @@ use futures::{TryFutureExt, TryStreamExt};
 use ipnet::IpNet;
 
 use crate::compare::Earlier;
+use crate::cut::Cut;
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::FeedHealth;
 use crate::late::LateMinutes;
@@ -51,7 +52,7 @@ pub async fn report_with_open(
     } else if kind == ReportKind::Changes {
         return crate::changes::report(sink, query).await;
     }
-    let (by, scope) = query.plan(kind)?;
+    let (by, scope) = Cut::of(query, kind).map_or_else(|| query.plan(kind), |cut| cut.plan(query, kind))?;
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
     let (false_links, nats) = (&FalseLinks::default(), &Nats::default());
@@ -91,8 +92,14 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let is_of_links = by == By::Link || query.link.is_some();
     let names_dead_links = is_of_links || matches!(kind, ReportKind::Loss | ReportKind::Handshakes);
     let links = names_dead_links || kind == ReportKind::Taps;
-    let wanted =
-        Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix), ..SMALLEST };
+    let cut = Cut::of(query, kind);
+    let wanted = Wanted {
+        scope: Some(scope),
+        links,
+        servers: matches!(by, By::Server | By::Prefix),
+        cuts: cut.is_some(),
+        ..SMALLEST
+    };
     let unit = by.unit();
     let evidence = Evidence::of_sink(sink).await?;
     let verdict = evidence.of_minutes(query.time.minutes());
@@ -120,13 +127,14 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
     let (mut paused, mut sample) = (Pauses::default(), SampledShare::default());
-    let mut worst_minutes = (kind == ReportKind::Links && unit.is_none()).then(WorstMinutes::default);
+    let mut worst_minutes =
+        (kind == ReportKind::Links && unit.is_none() && cut.is_none()).then(WorstMinutes::default);
     let mut missing = MissingTaps::within(range.clone());
     missing.written_before = evidence.progress().unwrap_or_default().gaps_before;
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
     let mut time_rows = unit.map(|unit| TimeRows::new(unit, blank));
     let late = LateMinutes::read(sink, &range).await?;
-    let revisions = match is_of_links || wanted.servers || kind == ReportKind::Gaps {
+    let revisions = match is_of_links || wanted.servers || wanted.cuts || kind == ReportKind::Gaps {
         true => Summary::default(),
         false => revisions::gather(sink, &range, scope).await?,
     };
@@ -222,6 +230,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let (mut header, mut rows) = match (kind, by, time_rows) {
         (ReportKind::Gaps, ..) => (MissingTaps::blank_row(), missing.rows(query)),
         (ReportKind::Taps, ..) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
+        _ if let Some(cut) = cut => view.cut_rows(cut),
         (.., Some(time_rows)) => time_rows.finish(view, &unfollowed, &mut nat_notes),
         _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
         (_, By::Server, _) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
@@ -238,7 +247,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     if unit.is_none() && kind != ReportKind::Gaps {
         rows.iter_mut().chain([&mut header]).for_each(|row| {
             row.push(pauses::sampled_cell(sample));
-            row.extend(view.nat_cells(row));
+            row.extend(if cut.is_none() { view.nat_cells(row) } else { Vec::new() });
         });
     }
     let unfollowed = (!unfollowed.is_empty()).then(|| UNFOLLOWED.to_owned());
@@ -253,6 +262,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
             Vec::from_iter(view.unordered_taps_note().filter(|_| is_of_links)),
             doubts.notes(view, is_of_links),
             Vec::from_iter(nat_notes),
+            cut.map_or(Vec::new(), |cut| view.cut_notes(cut)),
             pauses::report_notes(&paused, sample),
             earlier_doubt.into_iter().chain(unfollowed).chain(unrevised).chain(expiry).collect(),
         ]

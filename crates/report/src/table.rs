@@ -26,8 +26,10 @@ const KEY_COLUMNS: [&str; 13] = [
     "prefix",
 ];
 /// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are times. It has the
-/// sampled share only if a shard was paused, and the columns of NATs only if they have a value.
+/// sampled share only if a shard was paused, and the columns of NATs and moves only if they have a value.
 const NOTED_COLUMNS: [&str; 3] = ["missing_from", "missing_to", "retired_taps"];
+/// The columns of `report changes` that only a moved route gives a value.
+pub const MOVE_COLUMNS: [&str; 3] = ["left_taps", "joined_taps", "places"];
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
 pub struct ReportTable {
@@ -58,7 +60,7 @@ impl ReportTable {
             NOTED_COLUMNS.contains(&name)
                 || (name == SAMPLED_COLUMN
                     && !self.rows.iter().any(|row| matches!(row[at], Value::Decimal(..100.0))))
-                || ((NAT_COLUMNS.contains(&name) || name == "leg")
+                || ((NAT_COLUMNS.contains(&name) || MOVE_COLUMNS.contains(&name) || name == "leg")
                     && self.rows.iter().all(|row| row[at] == Value::Null))
                 || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
         };

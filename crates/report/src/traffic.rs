@@ -25,11 +25,12 @@ use crate::{By, Evidence, Query, ReportKind, load};
 const FINISHED_AFTER_MINUTES: u64 = 5;
 
 /// The kinds of rows other than links, with the most rows of each. The busiest are kept.
-const PLACES: [(&str, Scope, usize); 4] = [
+const PLACES: [(&str, Scope, usize); 5] = [
     ("total", Scope::Total, 1),
     ("tap", Scope::Tap, 500),
     ("site", Scope::Site, 100),
     ("group", Scope::Group, 200),
+    ("asn", Scope::System, 200),
 ];
 /// The dead and the lossiest are kept.
 const MOST_LINKS: usize = 1000;
@@ -39,7 +40,7 @@ pub struct LatestTraffic {
     pub end: CaptureTime,
     /// The share of the traffic that the figures rest on. It is under 1 while shards are paused.
     pub sampled_ratio: f64,
-    /// The total, and then taps, sites and prefix groups.
+    /// The total, and then taps, sites, prefix groups and autonomous systems.
     pub places: Vec<TrafficRow>,
     pub links: Vec<TrafficRow>,
     /// For each kind of row, how many did not fit.
@@ -68,7 +69,7 @@ impl TrafficRow {
         TrafficRow { labels, cells, is_whole }
     }
 
-    /// The row's value in one of the reports' columns, or in `whole`, `dead`, `answered`, `failed` or `all_packets`. It
+    /// The row's value in one of the reports' columns, or in `whole`, `dead`, `answered`, `failed`, `deviation` or `all_packets`. It
     /// is `None` if unknown, and a zero is unknown unless the row is whole.
     pub fn figure(&self, column: &str) -> Option<f64> {
         if column == "whole" {
@@ -90,7 +91,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     let late = LateMinutes::read(sink, &(number..number + 1)).await?;
     let amendments = load::Amendments { late, ..Default::default() };
     let (mut summary, before, found, ()) = futures::try_join!(
-        amendments.read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
+        amendments.read_minute(sink, number, Wanted { servers: false, cuts: false, ..Wanted::ALL }),
         load::latest_before(sink, number, SMALLEST),
         inspect(sink, looked_back.start..number + 1, FileKind::Summaries),
         look_back(sink, looked_back, &mut finder),
@@ -131,8 +132,10 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
         let view = View { scope, ..view };
         let mut rows = Vec::from_iter(view.aggregates());
         // The taps of `analyze` have no site.
-        rows.retain(|(key, _)| scope == Scope::Total || view.text(key.0) != Value::Null);
-        rows.sort_by_cached_key(|(key, row)| (Reverse(row.traffic.sum("packets")), view.names(*key)));
+        rows.retain(|(key, _)| {
+            matches!(scope, Scope::Total | Scope::System) || view.text(key.0) != Value::Null
+        });
+        rows.sort_by_cached_key(|(key, row)| (Reverse(row.traffic.sum("packets")), view.label(*key)));
         omitted.push((by, rows.len().saturating_sub(most)));
         places.extend(rows.into_iter().take(most).map(|(key, row)| minute.place(view, by, *key, row)));
     }
@@ -187,13 +190,17 @@ impl FinishedMinute {
     fn place(&self, view: View, by: &'static str, key: RowKey, all: &Aggregate) -> TrafficRow {
         let name = |id| view.name(id).unwrap_or_default().to_owned();
         let mut labels = vec![("by", by.to_owned())];
-        labels.extend((view.scope != Scope::Total).then(|| (by, name(key.0))));
+        labels.extend((view.scope != Scope::Total).then(|| (by, view.label(key))));
         let site = view.summary.sites.get(&key.0).filter(|_| view.scope == Scope::Tap);
         labels.extend(site.map(|&site| ("site", name(site))));
 
         let is_whole =
             view.hidden(key) == Hidden::Nothing && !leaves_out_much(all) && all.unpaired().is_none();
-        TrafficRow::new(labels, view.main_cells(all), is_whole, self)
+        let mut cells = view.main_cells(all);
+        let deviation =
+            figure(&cells, "retransmissions").map(|resent| all.bursts.most_squares(resent as u64).sqrt());
+        cells.push(("deviation", deviation.map_or(Value::Null, Value::Decimal)));
+        TrafficRow::new(labels, cells, is_whole, self)
     }
 
     /// The dead ones first, and then by their loss.
@@ -238,6 +245,15 @@ impl FinishedMinute {
             TrafficRow::new(labels, cells, is_whole, self)
         };
         links.into_iter().map(row).collect()
+    }
+}
+
+impl View<'_> {
+    fn label(self, (first, _): RowKey) -> String {
+        match self.scope {
+            Scope::System => first.to_string(),
+            _ => self.name(first).unwrap_or_default().to_owned(),
+        }
     }
 }
 

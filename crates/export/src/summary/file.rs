@@ -72,6 +72,8 @@ struct NewestTables<'a> {
     suspects: &'a [u8],
     #[serde(serialize_with = "at_once")]
     routes: &'a [u8],
+    #[serde(serialize_with = "at_once")]
+    cuts: &'a [u8],
 }
 
 /// A row that later versions store as version 3 did, with more after it.
@@ -269,6 +271,9 @@ impl Summary {
             let revisions = postcard::from_bytes(contents.newest.revisions).map_err(FormatError::damaged)?;
             self.tables.revisions.merge(&revisions, |key| own_key(key, &ids).unwrap_or((NO_NAME, NO_NAME)));
         }
+        if wanted.cuts {
+            self.tables.cuts.add_encoded(contents.newest.cuts, own)?;
+        }
         if wanted.servers {
             self.tables.servers.keep_within(wanted.server_bytes);
             self.tables.servers.add_encoded(contents.servers).map_err(FormatError::damaged)?;
@@ -306,6 +311,7 @@ pub(super) fn encode(
     let nat_taps = encode_rows(&tables.nat_taps, &mut used, |_| ());
     let paired = tables.paired.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
     let suspects = tables.suspects.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
+    let cuts = tables.cuts.encode(|id| used.key((id, NO_NAME)).0);
     let routes = tables.routes.encode(|id| used.key((id, NO_NAME)).0).expect(PLAIN_DATA);
     let mut revisions = Revisions::default();
     revisions.merge(&tables.revisions, |key| used.key(key));
@@ -340,6 +346,7 @@ pub(super) fn encode(
             paired: &paired,
             suspects: &suspects,
             routes: &routes,
+            cuts: &cuts,
         },
         version: VERSION,
     };
@@ -377,15 +384,18 @@ pub(super) fn unframe<'a>(magic: &[u8], file: &'a [u8]) -> Result<(u8, &'a [u8])
 pub(super) const PLAIN_DATA: &str = "numbers and strings always serialise";
 
 fn encode_systems(table: &SummaryTable<Aggregate>) -> Vec<u8> {
-    const FASTEST: i32 = 1;
     if table.rows.is_empty() {
         return Vec::new();
     }
     let add_row = |out, ((number, _), row): &(RowKey, Aggregate)| {
         append(&(number, row, row.more()), out).expect(PLAIN_DATA)
     };
-    zstd::bulk::compress(&table.rows.iter().fold(Vec::new(), add_row), FASTEST)
-        .expect("any bytes can be compressed")
+    compress(&table.rows.iter().fold(Vec::new(), add_row))
+}
+
+pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
+    const FASTEST: i32 = 1;
+    zstd::bulk::compress(bytes, FASTEST).expect("any bytes can be compressed")
 }
 
 fn add_systems(

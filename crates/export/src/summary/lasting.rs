@@ -8,7 +8,7 @@ use super::round_trips::Timed;
 use super::scope::each_place;
 use super::tallies::Tallies;
 use super::{
-    Aggregate, NO_NAME, RoundTrips, RouteCounts, SCOPES, Servers, SummaryTable, SummaryTables, Victims,
+    Aggregate, Cuts, NO_NAME, RoundTrips, RouteCounts, SCOPES, Servers, SummaryTable, SummaryTables, Victims,
 };
 use crate::labels::Labels;
 
@@ -18,6 +18,7 @@ pub struct Lasting {
     tallies: Tallies,
     victims: Victims,
     pub routes: RouteCounts,
+    pub cuts: Cuts,
     round_trips: [SummaryTable<RoundTrips>; SCOPES],
     systems: SummaryTable<Aggregate>,
     paired: PairedSample,
@@ -46,7 +47,12 @@ impl Lasting {
             });
         }
         if let Some(systems) = labels.groups().systems() {
-            systems.of_either(ends).for_each(|number| self.systems.row((number, NO_NAME)).add(booking, 1));
+            for number in systems.of_either(ends) {
+                self.systems.row((number, NO_NAME)).add(booking, 1);
+                if !booking.is_attempt && !labels.groups().names().is_empty() {
+                    self.cuts.book(booking, number, ends, labels);
+                }
+            }
         }
         server.add(booking, 1);
     }
@@ -81,6 +87,9 @@ impl Lasting {
             });
         }
         self.book_legs_systems(booking, labels);
+        if !booking.whole.is_attempt && labels.groups().systems().is_some() {
+            self.cuts.book_leg(booking, labels);
+        }
         self.paired.add_leg(booking, labels);
         booking.add_to(self.servers.row(address), booking.servers_part(), 1);
     }
@@ -114,6 +123,7 @@ impl Lasting {
         self.server_bytes()
             + self.victims.memory_bytes()
             + self.routes.memory_bytes()
+            + self.cuts.memory_bytes()
             + self.systems.memory_bytes()
             + self.paired.memory_bytes()
             + self.suspects.memory_bytes()
@@ -124,7 +134,7 @@ impl Lasting {
         self.tallies.settle(&mut self.servers);
         (tables.servers, tables.victims) = (self.servers, self.victims);
         (tables.round_trips, tables.systems) = (self.round_trips, self.systems);
-        tables.routes = self.routes;
+        (tables.routes, tables.cuts) = (self.routes, self.cuts);
         (tables.paired, tables.suspects) = (self.paired, self.suspects);
     }
 }

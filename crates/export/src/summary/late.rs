@@ -62,8 +62,12 @@ impl Summary {
         }
         let systems = tables.systems.rows.iter_mut().map(|(_, row)| row);
         systems
+            .chain(tables.cuts.systems.rows_mut().map(|(_, row)| row))
             .chain(tables.servers.rows_mut().map(|(_, row)| row))
             .for_each(|row| row.doubt(Overlap::AtMost(&seen)));
+        for ((link, _), row) in tables.cuts.links.rows_mut().filter(|((link, _), _)| is_late(*link)) {
+            row.leave_out(tables.links.get(link).is_some_and(|link| link.stopped_seconds != 0));
+        }
         for (_, link) in tables.links.rows.iter_mut().filter(|(key, _)| is_late(*key)) {
             link.leave_out();
         }

@@ -5,7 +5,9 @@
 
 mod absence;
 mod append;
+mod bounded;
 mod bursts;
+mod cuts;
 mod digest;
 mod drops;
 mod established;
@@ -42,7 +44,9 @@ use std::collections::BTreeMap;
 use crosstap_timing::SignedMicros;
 
 pub use absence::Absence;
+pub use bounded::{BoundedTable, Weighed};
 pub use bursts::Bursts;
+pub use cuts::{Cuts, GroupOnLink};
 pub use digest::{Digest, DigestBuilder};
 pub use drops::{FeedDrops, MinuteDrops};
 pub use established::{Established, Undecided};
@@ -85,6 +89,7 @@ pub struct Wanted {
     /// The memory for the servers. With under 10 MiB more are dropped, and their errors say so.
     pub server_bytes: u64,
     pub revisions: bool,
+    pub cuts: bool,
     /// The table of routes that is read. With `None`, all are if `scope` is `None` too.
     pub routes: Option<RouteScope>,
 }
@@ -97,6 +102,7 @@ impl Wanted {
         servers: true,
         server_bytes: u64::MAX,
         revisions: true,
+        cuts: true,
         routes: None,
     };
 }
@@ -123,6 +129,7 @@ pub struct SummaryTables {
     /// Histograms of round trips, with the keys of `aggregates`. Pairs are too many to have any.
     round_trips: [SummaryTable<RoundTrips>; SCOPES],
     pub victims: Victims,
+    pub cuts: Cuts,
     pub routes: RouteCounts,
     /// Each tap's sum of [`crosstap_record::Passage::missed_bytes`].
     pub missed_bytes: SummaryTable<Count>,
@@ -205,6 +212,7 @@ impl Summary {
         self.tables.missed_bytes.merge(&other.tables.missed_bytes, own);
         self.tables.victims.merge(&other.tables.victims);
         self.tables.routes.merge(&other.tables.routes, own);
+        self.tables.cuts.merge(&other.tables.cuts, own);
         self.problems.extend_from_slice(&other.problems);
         self.is_abandoned |= other.is_abandoned;
         self.tables.links.merge(&other.tables.links, own);

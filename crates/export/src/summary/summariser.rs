@@ -8,7 +8,7 @@ use super::lasting::Lasting;
 use super::leg_tables::LegTables;
 use super::minute_tables::MinuteTables;
 use super::nats::LegBooking;
-use super::{NO_NAME, file, links};
+use super::{GroupOnLink, NO_NAME, file, links};
 use crate::labels::Labels;
 use crate::layout::minute_of;
 
@@ -173,12 +173,34 @@ impl Summariser {
                 .or_default()
                 .book_links(booking, leg);
         }
+        if !labels.groups().names().is_empty() {
+            self.book_links_by_group(booking, leg, labels);
+        }
         let passages =
             booking.passages.iter().flatten().filter(|_| booking.scope != Some(PartialScope::OwnTaps));
         for passage in passages.filter(|passage| passage.missed_bytes != [0; 2]) {
             let tables = &mut self.minutes.entry(minute_of(booking.record.last_seen)).or_default().tables;
             for (tap, bytes) in [passage.up, passage.down].into_iter().zip(passage.missed_bytes) {
                 tables.missed_bytes.row((labels.name_ids(tap).tap, NO_NAME)).add(bytes.cast_signed());
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn book_links_by_group(&mut self, booking: &LinkBooking, leg: Option<NatLeg>, labels: &Labels) {
+        let record = booking.record;
+        let ends = leg.map_or([record.client.ip(), record.server.ip()], |leg| {
+            LegBooking::new(&Booking::blank(record), leg, labels).near_and_far()
+        });
+        for group in labels.groups().of_either(ends) {
+            for passage in booking.passages.iter().flatten() {
+                let link = (labels.name_ids(passage.up).tap, labels.name_ids(passage.down).tap);
+                let times = [record.last_seen, passage.lost_earlier().unwrap_or(record.last_seen)];
+                for (term, time) in
+                    GroupOnLink::of(passage, booking).iter().zip(times).filter(|(term, _)| !term.is_empty())
+                {
+                    self.lasting.entry(minute_of(time)).or_default().cuts.add_to_link(link, group, term);
+                }
             }
         }
     }

@@ -1,15 +1,13 @@
 //! Failed handshakes by the server's prefix, in bounded room. They show a flood that is spread over too many addresses
 //! for [`super::Servers`].
-//!
-//! When the table is full, all but the leading prefixes are dropped. The most that any of them had is remembered, which
-//! bounds what a row can lack.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use crosstap_record::{Booking, Opening, PartialScope};
 use ipnet::IpNet;
 
-use super::leaders::{bar, rank};
+use super::Count;
+use super::bounded::{BoundedTable, Weighed};
 
 /// The longest prefixes that networks route to each other, for IPv4 and for IPv6.
 pub const PREFIX_BITS: [u8; 2] = [24, 48];
@@ -23,19 +21,14 @@ const KEPT_SHARE: usize = 7;
 const IS_V6: u64 = 1 << PREFIX_BITS[1];
 const HOST_BITS: [u8; 2] = [32 - PREFIX_BITS[0], 128 - PREFIX_BITS[1]];
 
+/// A row is negative if more handshakes have succeeded after all than have failed.
 #[derive(Clone, Default)]
-pub struct Victims {
-    rows: foldhash::HashMap<u64, VictimRow>,
-    /// Summed over every time that rows were dropped: the most that one of them had.
-    dropped: u64,
-}
+pub struct Victims(BoundedTable<u64, Count, 1>);
 
-#[derive(Clone, Copy, Default)]
-struct VictimRow {
-    /// Negative if more handshakes have succeeded after all than have failed.
-    failed: i64,
-    /// The part of [`Victims::dropped`] from the times at which this row was kept.
-    survived: u64,
+impl Weighed<1> for Count {
+    fn amounts(&self) -> [u64; 1] {
+        [self.0.unsigned_abs()]
+    }
 }
 
 /// A prefix, and the handshakes with its servers that failed.
@@ -47,22 +40,20 @@ pub struct Victim {
     pub error: u64,
 }
 
-/// [`Victims::dropped`], and each row after the step from the last key to its own.
+/// [`Victims::most_unlisted`], and each row: the step from the last key to its own, its count, and what it does not lack of
+/// that first number.
 type StoredVictims = (u64, Vec<(u64, i64, u64)>);
 
 impl Victims {
     /// The prefixes with their counts, in no particular order.
     pub fn rows(&self) -> impl Iterator<Item = Victim> {
-        self.rows.iter().filter(|(_, row)| row.failed > 0).map(|(&key, row)| Victim {
-            prefix: prefix(key),
-            failed: row.failed.cast_unsigned(),
-            error: self.dropped.saturating_sub(row.survived),
-        })
+        let failing = self.0.rows().filter(|(_, failed, _)| failed.get() > 0);
+        failing.map(|(key, failed, [error])| Victim { prefix: prefix(key), failed: failed.get(), error })
     }
 
     /// The most failures that a prefix without a row can have.
     pub fn most_unlisted(&self) -> u64 {
-        self.dropped
+        self.0.most_unlisted()[0]
     }
 
     /// Adds the booking once for each of `servers`.
@@ -73,69 +64,41 @@ impl Victims {
         let failed = fails(booking.counted) - fails(booking.replaced);
         if failed != 0 && booking.scope != Some(PartialScope::OwnTaps) {
             for server in servers {
-                self.rows.entry(key(server)).or_default().failed += failed;
-                if self.rows.len() == WRITTEN_ROWS {
-                    self.limit(WRITTEN_ROWS);
-                }
+                self.0.row(key(server)).0 += failed;
+                self.0.limit(WRITTEN_ROWS, KEPT_SHARE);
             }
         }
     }
 
     pub(super) fn merge(&mut self, other: &Victims) {
-        self.add_rows(other.dropped, other.rows.iter().map(|(&key, &row)| (key, row)));
+        self.0.add_rows(other.0.most_unlisted(), other.0.rows());
+        self.0.limit(MERGED_ROWS, KEPT_SHARE);
     }
 
     pub(super) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        let mut written = self.clone();
-        written.limit(WRITTEN_ROWS);
-        let (mut rows, mut last) = (Vec::from_iter(written.rows), 0);
-        rows.sort_unstable_by_key(|&(key, _)| key);
-        let step = |(key, row): (u64, VictimRow)| {
-            (key - std::mem::replace(&mut last, key), row.failed, row.survived)
+        let mut written = self.0.clone();
+        written.limit(WRITTEN_ROWS, KEPT_SHARE);
+        let (mut rows, [dropped], mut last) = (Vec::from_iter(written.rows()), written.most_unlisted(), 0);
+        rows.sort_unstable_by_key(|&(key, ..)| key);
+        let step = |(key, failed, [error]): (u64, &Count, [u64; 1])| {
+            (key - std::mem::replace(&mut last, key), failed.0, dropped - error)
         };
-        postcard::to_stdvec::<StoredVictims>(&(written.dropped, rows.into_iter().map(step).collect()))
+        postcard::to_stdvec::<StoredVictims>(&(dropped, rows.into_iter().map(step).collect()))
     }
 
     pub(super) fn add_encoded(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         let ((dropped, rows), mut key): (StoredVictims, u64) = (postcard::from_bytes(bytes)?, 0);
         let row = |(step, failed, survived)| {
             key = key.wrapping_add(step);
-            (key, VictimRow { failed, survived })
+            (key, Count(failed), [dropped.saturating_sub(survived)])
         };
-        self.add_rows(dropped, rows.into_iter().map(row));
+        self.0.add_rows([dropped], rows.into_iter().map(row));
+        self.0.limit(MERGED_ROWS, KEPT_SHARE);
         Ok(())
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<(u64, VictimRow)>()
-    }
-
-    fn add_rows(&mut self, dropped: u64, rows: impl Iterator<Item = (u64, VictimRow)>) {
-        self.dropped = self.dropped.saturating_add(dropped);
-        for (key, row) in rows {
-            let own = self.rows.entry(key).or_default();
-            own.failed = own.failed.saturating_add(row.failed);
-            own.survived = own.survived.saturating_add(row.survived);
-        }
-        self.limit(MERGED_ROWS);
-    }
-
-    /// Keeps only the leaders if there are `max_rows` or more.
-    #[inline(never)]
-    fn limit(&mut self, max_rows: usize) {
-        if self.rows.len() < max_rows {
-            return;
-        }
-        let rank = |key: u64, row: &VictimRow| rank(row.failed.unsigned_abs(), key);
-        let bar = bar(self.rows.iter().map(|(&key, row)| rank(key, row)).collect(), max_rows / KEPT_SHARE);
-        let (leaders, others): (Vec<_>, Vec<_>) =
-            self.rows.drain().partition(|(key, row)| rank(*key, row) > bar);
-        let most = others.iter().map(|(_, row)| row.failed.unsigned_abs()).max().unwrap_or(0);
-        let survive = |(key, row): (u64, VictimRow)| {
-            (key, VictimRow { survived: row.survived.saturating_add(most), ..row })
-        };
-        self.rows.extend(leaders.into_iter().map(survive));
-        self.dropped = self.dropped.saturating_add(most);
+        self.0.memory_bytes()
     }
 }
 

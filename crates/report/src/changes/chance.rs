@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use crosstap_timing::{BOOKING_PERIOD, MINUTE};
+
 /// A share matters once its odds have grown so many times...
 const SHARE_FACTOR: f64 = 1.5;
 /// ...and a round trip once it has.
@@ -16,6 +18,12 @@ const LEAST_RISE_US: f64 = 5000.0;
 const WITNESS_FACTOR: f64 = 1.2;
 /// Of so many reports on steady traffic, at most about one lists a row.
 const REPORTS_PER_FALSE_ROW: f64 = 1000.0;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Before,
+    After,
+}
 
 /// What kind of figure it is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -94,6 +102,12 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// One block's share of trials that come in no bursts.
+    pub fn of_trials((part, whole): (f64, f64)) -> Sample {
+        let figure = Ratio::share(part, whole);
+        Sample { figure, squares: figure.sum, ..Sample::default() }
+    }
+
     fn add(&mut self, other: &Sample) {
         self.figure.add(other.figure);
         self.witness.add(other.witness);
@@ -161,14 +175,29 @@ pub struct Rise {
 }
 
 impl Series {
-    pub fn add_before(&mut self, law: Law, sample: &Sample) {
+    /// Takes the sample of a block of these `minutes`.
+    pub fn add(&mut self, law: Law, (side, minutes): (Side, &Range<u64>), sample: Sample) {
+        let sample =
+            Sample { bookings: ((minutes.end - minutes.start) * (MINUTE / BOOKING_PERIOD)) as f64, ..sample };
+        match side {
+            _ if sample.figure.count == 0.0 => {}
+            Side::Before => self.add_before(law, &sample),
+            Side::After => self.add_after(law, minutes.clone(), &sample),
+        }
+    }
+
+    pub fn is_compared(&self) -> bool {
+        self.before.figure.count > 0.0 && self.after.figure.count > 0.0
+    }
+
+    fn add_before(&mut self, law: Law, sample: &Sample) {
         self.before.add(sample);
         if self.calm.figure.blocks < 2.0 || law.surplus(&self.calm, sample) <= 0.0 {
             self.calm = self.before;
         }
     }
 
-    pub fn add_after(&mut self, law: Law, minutes: Range<u64>, sample: &Sample) {
+    fn add_after(&mut self, law: Law, minutes: Range<u64>, sample: &Sample) {
         self.after.add(sample);
         if self.before.figure.count == 0.0 {
             return;

@@ -3,13 +3,15 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
+use crosstap_export::Problem;
 use crosstap_export::summary::{Scope, Summary};
-use crosstap_timing::{BOOKING_PERIOD, MINUTE};
 
-use super::Kinds;
-use super::chance::{Sample, Series};
+use super::chance::{Series, Side};
 use super::figures::{Measure, Subject};
-use super::periods::Periods;
+use super::kinds::Kinds;
+use super::moves::Moves;
+use super::periods::{Periods, times};
+use crate::dead_links::DeadLink;
 use crate::missing::MissingTaps;
 use crate::nats::Nats;
 use crate::neighbours::FalseLinks;
@@ -17,10 +19,12 @@ use crate::surroundings::has_traffic;
 use crate::view::View;
 use crate::{By, Query, ReportKind};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Side {
-    Before,
-    After,
+/// What a period's summaries say besides their figures.
+pub struct Period {
+    pub missing: MissingTaps,
+    pub dead_links: Vec<DeadLink>,
+    pub notes: Vec<String>,
+    pub problems: Vec<Problem>,
 }
 
 /// The sums of some minutes in a row.
@@ -34,10 +38,10 @@ pub struct Comparison<'a> {
     pub kinds: Kinds,
     pub periods: &'a Periods,
     pub rows: HashMap<Subject, [Followed; 3]>,
+    pub moves: Moves,
     /// By [`Side`].
     pub coverage: [Coverage; 2],
-    /// Some loss is from summaries that do not say how it was spread.
-    pub lacks_bursts: bool,
+    pub precedes_version_6: bool,
 }
 
 /// One figure of a row.
@@ -67,7 +71,8 @@ impl<'a> Comparison<'a> {
             periods,
             rows: HashMap::new(),
             coverage: Default::default(),
-            lacks_bursts: false,
+            moves: Moves::default(),
+            precedes_version_6: false,
         }
     }
 
@@ -76,7 +81,7 @@ impl<'a> Comparison<'a> {
     }
 
     /// Blocks come in order.
-    pub fn add(&mut self, side: Side, Block { minutes, mut sums }: Block) {
+    pub fn add(&mut self, side: Side, Block { minutes, mut sums }: Block, missing: &MissingTaps) {
         if !has_traffic(&sums) {
             return;
         }
@@ -87,8 +92,8 @@ impl<'a> Comparison<'a> {
             let name =
                 sums.names.get(*tap).filter(|name| row.connections() > 0 && !coverage.taps.contains(*name));
             coverage.taps.extend(name.map(String::from));
-            self.lacks_bursts |= row.bursts.begun(row.traffic.sum("retransmissions").unwrap_or(0)).is_none();
         }
+        self.precedes_version_6 |= sums.tables.routes.has_uncounted;
         let false_links = &FalseLinks::of(&sums);
         let nats = &Nats::settle(&mut sums);
         let view = View {
@@ -105,20 +110,18 @@ impl<'a> Comparison<'a> {
         };
         let links = self.kinds.links.then(|| view.link_figures()).into_iter().flatten();
         let places = self.kinds.scopes.iter().flat_map(|&scope| View { scope, ..view }.place_figures());
-        let bookings = (length * (MINUTE / BOOKING_PERIOD)) as f64;
         for (subject, figures) in links.chain(places) {
             let new = |(measure, _)| Followed { measure, series: Series::default(), unknown_minutes: [0; 2] };
             let row = self.rows.entry(subject).or_insert_with(|| figures.map(new));
             for (own, (measure, sample)) in row.iter_mut().zip(figures) {
-                match (sample.filter(|_| !sums.is_abandoned).map(|own| Sample { bookings, ..own }), side) {
-                    (None, _) => own.unknown_minutes[side as usize] += length,
-                    (Some(sample), _) if sample.figure.count == 0.0 => {}
-                    (Some(sample), Side::Before) => own.series.add_before(measure.law(), &sample),
-                    (Some(sample), Side::After) => {
-                        own.series.add_after(measure.law(), minutes.clone(), &sample)
-                    }
+                match sample.filter(|_| !sums.is_abandoned) {
+                    Some(sample) => own.series.add(measure.law(), (side, &minutes), sample),
+                    None => own.unknown_minutes[side as usize] += length,
                 }
             }
+        }
+        if let Some(scope) = self.kinds.routes {
+            self.moves.add((side, &minutes), (&sums, &missing.part(times(&minutes))), scope, self.query);
         }
     }
 }

@@ -13,6 +13,8 @@ use crate::view::View;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Subject {
     Link(String),
+    /// The routes to a prefix, of a system or a group, or of all traffic.
+    Route(Option<String>),
     Tap(String),
     Site(String),
     System(u32),
@@ -25,6 +27,7 @@ impl Subject {
     pub fn kind(&self) -> &'static str {
         match self {
             Subject::Link(_) => "link",
+            Subject::Route(_) => "route",
             Subject::Tap(_) => "tap",
             Subject::Site(_) => "site",
             Subject::System(_) => "asn",
@@ -40,6 +43,7 @@ impl Subject {
                 Some(name.clone())
             }
             Subject::System(number) => Some(format!("AS{number}")),
+            Subject::Route(name) => name.clone(),
             Subject::Total => None,
         }
     }
@@ -59,6 +63,7 @@ impl fmt::Display for Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Measure {
     Dead,
+    Moved,
     Lost,
     Retransmitted,
     DroppedSyns,
@@ -71,6 +76,7 @@ impl Measure {
     pub fn name(self) -> &'static str {
         match self {
             Measure::Dead => "dead_seconds",
+            Measure::Moved => "route_pct",
             Measure::Lost => "lost_pct",
             Measure::Retransmitted => "retransmitted_pct",
             Measure::DroppedSyns => "dropped_syns_pct",
@@ -83,6 +89,8 @@ impl Measure {
     pub fn law(self) -> Law {
         match self {
             Measure::Dead | Measure::Lost | Measure::Retransmitted => Law::Share { least_rise: 0.001 },
+            // Less is the play of load balancing, and of who is calling.
+            Measure::Moved => Law::Share { least_rise: 0.25 },
             Measure::DroppedSyns | Measure::Failed => Law::Share { least_rise: 0.01 },
             Measure::Delay => Law::Delay,
             Measure::RoundTrip => Law::RoundTrip,
@@ -129,7 +137,7 @@ impl View<'_> {
                 ..Sample::default()
             }
         });
-        let failed = cell("established_pct").and(cell("failed")).zip(cell("attempts")).map(single_trials);
+        let failed = cell("established_pct").and(cell("failed")).zip(cell("attempts")).map(Sample::of_trials);
         let terms = row.rtt_mean_us.terms.get() as f64;
         let round_trip = cell("rtt_mean_us").map(|mean_us| Sample {
             figure: Ratio::new(mean_us * terms, terms),
@@ -168,7 +176,7 @@ impl View<'_> {
             };
             let figures = [
                 (Measure::Lost, lost.or(is_idle.then(Sample::default))),
-                (Measure::DroppedSyns, syns.map(single_trials)),
+                (Measure::DroppedSyns, syns.map(Sample::of_trials)),
                 (Measure::Delay, Some(delay)),
             ];
             (Subject::Link(self.link_name(*key)), figures)
@@ -189,9 +197,4 @@ impl View<'_> {
         let of_taps: Option<f64> = self.name(up).unwrap_or_default().split('+').map(of_tap).sum();
         of_taps.map_or(own, |squares| squares.min(own))
     }
-}
-
-fn single_trials((part, whole): (f64, f64)) -> Sample {
-    let figure = Ratio::share(part, whole);
-    Sample { figure, squares: figure.sum, ..Sample::default() }
 }

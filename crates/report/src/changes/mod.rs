@@ -1,8 +1,12 @@
 //! `report changes`: what is worse in one period than in the period before.
 
+mod absences;
 mod chance;
 mod comparison;
 mod figures;
+mod kinds;
+mod moves;
+mod notes;
 mod periods;
 mod ranking;
 
@@ -10,19 +14,21 @@ use std::ops::Range;
 
 use crosstap_export::Problem;
 use crosstap_export::layout::minute_start;
-use crosstap_export::summary::{Merge, Pauses, SampledShare, Scope, Summary, Wanted};
+use crosstap_export::summary::{Merge, Pauses, SampledShare, Summary};
 use crosstap_sink::{Expired, FileKind, Sink, removal_note, stretches};
 use futures::TryStreamExt;
 
-use self::comparison::{Block, Comparison, Side};
+use self::chance::Side;
+use self::comparison::{Block, Comparison, Period};
+use self::kinds::Kinds;
 use self::periods::Periods;
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::late::LateMinutes;
-use crate::load::{self, Amendments, SMALLEST};
+use crate::load::{self, Amendments};
 use crate::missing::MissingTaps;
 use crate::surroundings::{inspect_undigested, look_back};
 use crate::time::now;
-use crate::{By, Evidence, Query, ReportError, ReportTable, TimeRange, pauses};
+use crate::{Evidence, Query, ReportError, ReportTable, TimeRange, pauses};
 
 pub async fn report(sink: &Sink, query: &Query) -> Result<ReportTable, ReportError> {
     let kinds = Kinds::of(query)?;
@@ -52,58 +58,6 @@ pub async fn report(sink: &Sink, query: &Query) -> Result<ReportTable, ReportErr
     }
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
-}
-
-/// The rows that a question is about.
-struct Kinds {
-    links: bool,
-    scopes: Vec<Scope>,
-}
-
-impl Kinds {
-    fn of(query: &Query) -> Result<Kinds, ReportError> {
-        let has_place = query.tap.is_some() || query.site.is_some();
-        let (links, scopes) = match (
-            query.by,
-            has_place,
-            query.link.is_some(),
-            query.group.is_some(),
-            query.asn.is_some(),
-        ) {
-            (None, false, false, false, false) => (true, vec![Scope::System, Scope::Group, Scope::Total]),
-            (None, true, false, false, false) => (true, vec![Scope::Tap]),
-            (None | Some(By::Link), _, _, false, false) => (true, vec![]),
-            (Some(By::Tap), _, false, false, false) => (false, vec![Scope::Tap]),
-            (Some(By::Site), _, false, false, false) if query.tap.is_none() => (false, vec![Scope::Site]),
-            (None | Some(By::Group), false, false, _, false) => (false, vec![Scope::Group]),
-            (None | Some(By::Asn), false, false, false, _) => (false, vec![Scope::System]),
-            (Some(By::Total), false, false, false, false) => (false, vec![Scope::Total]),
-            _ => {
-                return Err(ReportError::Question(
-                    "changes are listed by link, tap, site, asn, group or total; --tap and --site narrow links and taps, and \
-                     any other filter only its own kind",
-                ));
-            }
-        };
-        Ok(Kinds { links, scopes })
-    }
-
-    fn wanted(&self) -> Wanted {
-        let scope = match self.scopes[..] {
-            [] => Some(Scope::Total),
-            [only] => Some(only),
-            _ => None,
-        };
-        Wanted { scope, pairs: false, links: self.links, ..SMALLEST }
-    }
-}
-
-/// What a period's summaries say besides their figures.
-struct Period {
-    missing: MissingTaps,
-    dead_links: Vec<DeadLink>,
-    notes: Vec<String>,
-    problems: Vec<Problem>,
 }
 
 fn during(query: &Query, minutes: Range<u64>) -> Query {
@@ -144,8 +98,11 @@ async fn read(
             paused.merge(&part.sums.tables.pauses);
             sample.merge(&part.sample);
             problems.append(&mut part.sums.problems);
+            if part.minutes.end - part.minutes.start == 1 {
+                part.sums.tables.routes.date(part.minutes.start);
+            }
             if let Some(block) = open.take_if(|block| block.minutes.end <= part.minutes.start) {
-                comparison.add(side, block);
+                comparison.add(side, block, &missing);
             }
             match &mut open {
                 Some(block) => block.sums.merge(&part.sums),
@@ -157,7 +114,7 @@ async fn read(
             std::future::ready(Ok(()))
         });
     let ((), found) = futures::try_join!(parts, inspect_undigested(sink, &stretches))?;
-    open.into_iter().for_each(|block| comparison.add(side, block));
+    open.into_iter().for_each(|block| comparison.add(side, block, &missing));
     finder.doubt(found.doubtful);
     let [mut dead_links, doubted_links] = finder.finish(&during(comparison.query, minutes));
     dead_links.retain(|_| wanted.links);

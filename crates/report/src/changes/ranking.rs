@@ -1,31 +1,26 @@
-//! Turns a comparison into rows, worst first, and into the notes that say what it could not tell.
+//! Turns a comparison into rows, worst first.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crosstap_export::layout::minutes_text;
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::Period;
-use super::chance::{Law, Rise, needed_evidence};
-use super::comparison::{Comparison, Coverage, Followed};
+use super::absences::Absences;
+use super::chance::{Law, Rise, Series, needed_evidence};
+use super::comparison::{Comparison, Followed, Period};
 use super::figures::{Measure, Subject};
+use super::moves::{Passed, Place, taps_text};
+use super::notes::{Open, notes};
 use super::periods::times;
-use crate::ReportTable;
 use crate::dead_links::DeadLink;
-use crate::measures::is_much;
+use crate::measures::{count, is_much};
+use crate::table::{MOVE_COLUMNS, ReportTable};
 use crate::text::Value;
 
 const COLUMNS: [&str; 9] = ["kind", "name", "measure", "before", "after", "from", "to", "ongoing", "excess"];
-/// How many rows a note names.
-const NAMED: usize = 5;
 /// A row is thin if its loss could rise by so much, and not be listed.
 const THIN_RISE: f64 = 0.03;
-/// Hidden traffic can raise a figure to the bar only if what is left is under this share.
-const LEAST_SEEN_SHARE: f64 = 0.8;
-/// A tap that was away for so much more of one stretch than of the other makes their traffic differ.
-const UNEQUAL_ABSENCE: f64 = 0.1;
 
 struct Change {
     subject: Subject,
@@ -34,39 +29,35 @@ struct Change {
     after: Value,
     times: Range<CaptureTime>,
     is_ongoing: bool,
-    /// By how much the measure's sum is above the usual one: segments, attempts or seconds.
+    /// By how much the measure's sum is above the usual one: segments, attempts, connections or seconds.
     excess: i64,
-}
-
-/// The rows of which the table cannot speak.
-#[derive(Default)]
-struct Open<'a> {
-    /// They look worse, but a tap was away.
-    hidden: BTreeSet<&'a Subject>,
-    unknown: BTreeSet<&'a Subject>,
-    new: BTreeSet<&'a Subject>,
-    gone: BTreeSet<&'a Subject>,
-    thin: BTreeSet<&'a Subject>,
-    by_chance: usize,
+    /// The values of [`MOVE_COLUMNS`].
+    route: Option<[Value; 3]>,
 }
 
 pub fn table(comparison: &Comparison, periods: [&Period; 2]) -> ReportTable {
-    let is_compared =
-        |own: &Followed| own.series.before.figure.count > 0.0 && own.series.after.figure.count > 0.0;
-    let figures = comparison.rows.values().flatten().filter(|own| is_compared(own)).count();
+    let of_rows = comparison.rows.values().flatten().map(|own| &own.series);
+    let of_routes = comparison.moves.places.values().flat_map(|place| place.taps.values().flatten());
+    let figures = of_rows.chain(of_routes).filter(|series| series.is_compared()).count();
     let needed = needed_evidence(figures, comparison.periods.blocks_after());
-    let (mut changes, mut open) = (deaths(comparison, periods), Open::default());
+    let mut changes = deaths(comparison, periods);
     let dead = BTreeSet::from_iter(changes.iter().map(|change| change.subject.clone()));
-    let mut compared = 0;
+    let has_routes = |place: &&Place| place.taps.values().flatten().any(Series::is_compared);
+    let compared = dead.len() + comparison.moves.places.values().filter(has_routes).count();
+    let mut open = Open { compared, ..Open::default() };
+    changes.extend(moves(comparison, periods, needed, &mut open));
     for (subject, row) in comparison.rows.iter().filter(|(subject, _)| !dead.contains(subject)) {
         let listed = changes.len();
-        for own in row {
-            match own.series.rise() {
+        for Followed { measure, series, .. } in row {
+            // A link has only its own taps' traffic.
+            let is_hidden = |rise| {
+                !matches!(subject, Subject::Link(_))
+                    && Absences::of(&comparison.coverage, periods, rise).may_explain(&series.before, rise)
+            };
+            match series.rise() {
                 Some(rise) if rise.evidence < needed => open.by_chance += 1,
-                Some(rise) if may_be_of_absence(comparison, periods, subject, own, rise) => {
-                    _ = open.hidden.insert(subject)
-                }
-                Some(rise) => changes.push(Change::of(comparison, subject, own, rise)),
+                Some(rise) if is_hidden(rise) => _ = open.hidden.insert(subject.clone()),
+                Some(rise) => changes.push(Change::of(comparison, subject.clone(), *measure, series, rise)),
                 None => {}
             }
         }
@@ -81,45 +72,54 @@ pub fn table(comparison: &Comparison, periods: [&Period; 2]) -> ReportTable {
             row.iter().any(|own| own.series.before.figure.count > 0.0),
             row.iter().any(|own| own.series.after.figure.count > 0.0),
         ];
-        compared += usize::from(row.iter().any(is_compared));
-        let loss = &row[0];
-        match had {
-            _ if row.iter().any(is_unknown) => open.unknown.insert(subject),
-            [false, true] => open.new.insert(subject),
-            [true, false] => open.gone.insert(subject),
-            _ if changes.len() == listed
-                && is_compared(loss)
-                && loss.series.evidence_for(THIN_RISE) < needed =>
-            {
-                open.thin.insert(subject)
+        open.compared += usize::from(row.iter().any(|own| own.series.is_compared()));
+        let loss = &row[0].series;
+        let list = match had {
+            _ if row.iter().any(is_unknown) => &mut open.unknown,
+            [false, true] => &mut open.new,
+            [true, false] => &mut open.gone,
+            _ if changes.len() == listed && loss.is_compared() && loss.evidence_for(THIN_RISE) < needed => {
+                &mut open.thin
             }
-            _ => false,
+            _ => continue,
         };
+        list.insert(subject.clone());
     }
     changes.sort_by_cached_key(|change| {
-        let (is_link, has_ended) = (matches!(change.subject, Subject::Link(_)), !change.is_ongoing);
-        let is_total = change.subject == Subject::Total;
-        (!is_link, is_total, change.measure, has_ended, Reverse(change.excess), change.subject.clone())
+        let class = match change.subject {
+            Subject::Link(_) => 0,
+            Subject::Route(_) => 1,
+            Subject::Total => 3,
+            _ => 2,
+        };
+        (class, change.measure, !change.is_ongoing, Reverse(change.excess), change.subject.clone())
     });
     ReportTable {
-        columns: COLUMNS.into(),
+        columns: COLUMNS.into_iter().chain(MOVE_COLUMNS).collect(),
         rows: changes.into_iter().map(Change::row).collect(),
-        notes: notes(comparison, compared + dead.len(), open),
+        notes: notes(comparison, open),
         problems: Vec::new(),
     }
 }
 
 impl Change {
-    fn of(comparison: &Comparison, subject: &Subject, own: &Followed, rise: &Rise) -> Change {
-        let (before, after) = (own.series.before.figure, rise.sample.figure);
+    fn of(
+        comparison: &Comparison,
+        subject: Subject,
+        measure: Measure,
+        series: &Series,
+        rise: &Rise,
+    ) -> Change {
+        let (before, after) = (series.before.figure, rise.sample.figure);
         let excess = after.sum - before.value() * after.count;
-        let (value, excess): (fn(f64) -> Value, _) = match own.measure.law() {
+        let (value, excess): (fn(f64) -> Value, _) = match measure.law() {
             Law::Share { .. } => (|share| Value::Decimal(100.0 * share), excess),
             Law::RoundTrip | Law::Delay => (|time_us| Value::Decimal(time_us.round() / 1e3), excess / 1e6),
         };
         Change {
-            subject: subject.clone(),
-            measure: own.measure,
+            subject,
+            measure,
+            route: None,
             before: value(before.value()),
             after: value(after.value()),
             times: times(&rise.minutes),
@@ -130,7 +130,7 @@ impl Change {
     }
 
     fn row(self) -> Vec<Value> {
-        vec![
+        let own = [
             Value::Text(self.subject.kind().into()),
             self.subject.name().map_or(Value::Null, Value::Text),
             Value::Text(self.measure.name().into()),
@@ -140,7 +140,8 @@ impl Change {
             Value::Time(self.times.end),
             Value::Flag(self.is_ongoing),
             Value::Number(self.excess),
-        ]
+        ];
+        own.into_iter().chain(self.route.unwrap_or([const { Value::Null }; 3])).collect()
     }
 }
 
@@ -163,6 +164,7 @@ fn deaths(comparison: &Comparison, [earlier, later]: [&Period; 2]) -> Vec<Change
     }
     let change = |(name, (since, last)): (String, (CaptureTime, &DeadLink))| Change {
         measure: Measure::Dead,
+        route: None,
         before: if before.is_empty() { Value::Null } else { Value::Number(seconds(earlier, &name, &before)) },
         after: Value::Number(seconds(later, &name, &after)),
         times: since..last.until.unwrap_or(after.end.max(since)),
@@ -173,85 +175,36 @@ fn deaths(comparison: &Comparison, [earlier, later]: [&Period; 2]) -> Vec<Change
     links.into_iter().map(change).collect()
 }
 
-/// Whether a rise may only be of what a tap showed in one period and not in the other. A link has only its own taps' traffic.
-fn may_be_of_absence(
-    comparison: &Comparison,
-    [earlier, later]: [&Period; 2],
-    subject: &Subject,
-    own: &Followed,
-    rise: &Rise,
-) -> bool {
-    let [before, after] = &comparison.coverage;
-    let stretches = [(earlier, &before.span, before, after), (later, &rise.minutes, after, before)];
-    let away = stretches.map(|(period, minutes, own, other): (&Period, _, &Coverage, &Coverage)| {
-        let times = times(minutes);
-        let share = |time: Micros| time.as_micros() as f64 / (times.end - times.start).as_micros() as f64;
-        let missing =
-            period.missing.time_away(times.clone()).into_iter().map(|(tap, time)| (tap, share(time)));
-        BTreeMap::from_iter(missing.chain(other.taps.difference(&own.taps).map(|tap| (tap.clone(), 1.0))))
-    });
-    let volumes = [
-        own.series.before.figure.count / before.minutes.saturating_sub(own.unknown_minutes[0]).max(1) as f64,
-        rise.sample.figure.count / (rise.minutes.end - rise.minutes.start) as f64,
-    ];
-    let lacks_traffic = |(side, other): (usize, usize)| {
-        volumes[side] < LEAST_SEEN_SHARE * volumes[other]
-            && away[side]
-                .iter()
-                .any(|(tap, share)| share - away[other].get(tap).unwrap_or(&0.0) > UNEQUAL_ABSENCE)
-    };
-    !matches!(subject, Subject::Link(_)) && [(0, 1), (1, 0)].into_iter().any(lacks_traffic)
-}
-
-fn notes(comparison: &Comparison, compared: usize, open: Open) -> Vec<String> {
-    let periods = [&comparison.periods.before, &comparison.periods.after];
-    let [before, after] = periods
-        .map(|own| if own.is_empty() { "the time before 1970".into() } else { minutes_text(own.clone()) });
-    let names = [("The earlier period", &before), ("The range", &after)];
-    let lacking = Vec::from_iter(comparison.coverage.iter().zip(names).filter(|(own, _)| own.minutes == 0));
-    if !lacking.is_empty() {
-        let note = |(_, (name, minutes))| {
-            format!("{name}, {minutes}, has no traffic. So nothing could be compared.")
-        };
-        return lacking.into_iter().map(note).collect();
-    }
-    let mut notes = vec![format!(
-        "Compared {after} with {before}, in {compared} {}.{}",
-        if compared == 1 { "row" } else { "rows" },
-        match open.by_chance {
-            0 => String::new(),
-            count => format!(" Rises that chance or a few connections can explain are passed over: {count}."),
+/// One row for each move, however many places it took along. `needed` is the evidence that a tap's share needs.
+fn moves(comparison: &Comparison, periods: [&Period; 2], needed: f64, open: &mut Open) -> Vec<Change> {
+    let mut moves = BTreeMap::<[Vec<Passed>; 2], Vec<Change>>::new();
+    for (name, place) in &comparison.moves.places {
+        let (mut taps, mut leading) = (<[Vec<Passed>; 2]>::default(), Vec::new());
+        for (passed, shares) in &place.taps {
+            for (at, series) in shares.iter().enumerate() {
+                let Some(rise) = series.rise().filter(|rise| rise.evidence >= needed) else { continue };
+                taps[at].push(passed.clone());
+                // The taps of a way that is not in use are often dark, so one sound tap proves the move.
+                let absences = Absences::of(&comparison.coverage, periods, rise);
+                if !absences.contain(&passed.1) && !absences.may_explain(&series.before, rise) {
+                    leading.push((
+                        at,
+                        Change::of(comparison, Subject::Route(name.clone()), Measure::Moved, series, rise),
+                    ));
+                }
+            }
         }
-    )];
-    for ((own, (name, _)), period) in comparison.coverage.iter().zip(names).zip(periods) {
-        let all = period.end - period.start;
-        notes.extend(
-            (own.minutes < all)
-                .then(|| format!("{name} has traffic in at most {} of its {all} minutes.", own.minutes)),
-        );
+        match leading.into_iter().min_by_key(|(at, change)| (*at, Reverse(change.excess))) {
+            Some((_, change)) => moves.entry(taps).or_default().push(change),
+            None if taps.iter().all(Vec::is_empty) => {}
+            None => _ = open.hidden.insert(Subject::Route(name.clone())),
+        }
     }
-    let lists = [
-        (open.hidden, "These look worse, but a tap that was away may have hidden the difference"),
-        (
-            open.unknown,
-            "These were compared only in part or not at all, since their reports have null figures",
-        ),
-        (open.new, "These had no traffic in the earlier period to compare with"),
-        (open.gone, "These have no traffic any more"),
-        (
-            open.thin,
-            "These have so little traffic, or such uneven loss, that even 3% more loss might not be listed",
-        ),
-    ];
-    for (subjects, text) in lists.iter().filter(|(subjects, _)| !subjects.is_empty()) {
-        let named = Vec::from_iter(subjects.iter().take(NAMED).map(ToString::to_string));
-        let more = subjects.len() - named.len();
-        let more = if more > 0 { format!(" and {more} more") } else { String::new() };
-        notes.push(format!("{text}: {}{more}.", named.join(", ")));
-    }
-    notes.extend(comparison.lacks_bursts.then(|| LACKS_BURSTS.to_owned()));
-    notes
+    let join = |([joined, left], mut changes): ([Vec<Passed>; 2], Vec<Change>)| {
+        changes.sort_by_key(|change| (Reverse(change.excess), change.subject.clone()));
+        let route = [taps_text(&left), taps_text(&joined), count(changes.len() as u64)];
+        let excess = changes.iter().map(|change| change.excess).fold(0, i64::saturating_add);
+        Change { route: Some(route), excess, ..changes.swap_remove(0) }
+    };
+    moves.into_iter().map(join).collect()
 }
-
-const LACKS_BURSTS: &str = "Some minutes have summaries from before version 6, which do not say how loss is spread over \
-    connections. There, each minute's retransmissions pass for one burst, so a rise has to last longer to be listed.";

@@ -1,0 +1,112 @@
+//! Finds the routes that have moved.
+//!
+//! A prefix has a route from every access tap, and one for each leg of a NAT. A move changes them all alike, so this
+//! follows the share of a place's connections that pass each tap, each way.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
+use crosstap_export::summary::{RouteScope, Summary};
+
+use super::chance::{Sample, Series, Side};
+use super::figures::Measure;
+use crate::Query;
+use crate::measures::is_much;
+use crate::missing::MissingTaps;
+use crate::routes::{PlaceRoutes, of_summary};
+use crate::text::Value;
+
+const MOST_PLACES: usize = 5000;
+
+/// The way out or the way back, and a tap on it.
+pub type Passed = (usize, String);
+
+/// The share of the connections that pass a tap, and the share that do not.
+pub type Passing = [Series; 2];
+
+#[derive(Default)]
+pub struct Moves {
+    /// By name, which the total lacks.
+    pub places: HashMap<Option<String>, Place>,
+    /// The connections of the period after whose place is followed, and the others.
+    pub connections: [u64; 2],
+}
+
+#[derive(Default)]
+pub struct Place {
+    pub taps: BTreeMap<Passed, Passing>,
+    /// Of a tap that none has passed yet.
+    unpassed: Passing,
+}
+
+impl Moves {
+    /// Takes a block, whose routes are dated. `missing` are its own missing taps.
+    pub fn add(
+        &mut self,
+        (side, minutes): (Side, &Range<u64>),
+        (sums, missing): (&Summary, &MissingTaps),
+        scope: RouteScope,
+        query: &Query,
+    ) {
+        let asked = query.group.clone().or(query.asn.map(|asn| format!("AS{asn}")));
+        let mut places = of_summary(sums, scope, missing);
+        places.sort_by_key(|place| std::cmp::Reverse(place.connections));
+        for place in places {
+            let name = match &place.place {
+                Value::Text(name) => Some(name.clone()),
+                Value::Number(asn) => Some(format!("AS{asn}")),
+                _ => None,
+            };
+            if asked.is_some() && asked != name {
+                continue;
+            }
+            let doubted = place.unknown.saturating_add(place.folded);
+            let known = place.connections.saturating_sub(doubted);
+            let is_known = !is_much(doubted, known) && !sums.is_abandoned;
+            let has_room = side == Side::Before && self.places.len() < MOST_PLACES;
+            let is_followed = is_known && (has_room || self.places.contains_key(&name));
+            if side == Side::After {
+                let sum = &mut self.connections[usize::from(!is_followed)];
+                *sum = sum.saturating_add(place.connections);
+            }
+            if is_followed {
+                self.places.entry(name).or_default().add((side, minutes), &place, known as f64);
+            }
+        }
+    }
+}
+
+impl Place {
+    fn add(&mut self, block: (Side, &Range<u64>), place: &PlaceRoutes, known: f64) {
+        let mut passed = BTreeMap::<Passed, f64>::new();
+        for route in &place.routes {
+            for (way, own) in route.ways.iter().enumerate() {
+                own.taps.iter().for_each(|tap| {
+                    *passed.entry((way, tap.clone())).or_default() += route.connections as f64
+                });
+            }
+        }
+        for tap in passed.keys() {
+            if !self.taps.contains_key(tap) {
+                self.taps.insert(tap.clone(), self.unpassed.clone());
+            }
+        }
+        let taps =
+            self.taps.iter_mut().map(|(tap, shares)| (passed.get(tap).copied().unwrap_or(0.0), shares));
+        for (passed, shares) in taps.chain([(0.0, &mut self.unpassed)]) {
+            for (series, part) in shares.iter_mut().zip([passed, known - passed]) {
+                series.add(Measure::Moved.law(), block, Sample::of_trials((part, known)));
+            }
+        }
+    }
+}
+
+/// Such as `out: a, b; back: c`.
+pub fn taps_text(taps: &[Passed]) -> Value {
+    let of_way = |(way, title)| {
+        let names = Vec::from_iter(taps.iter().filter(|own| own.0 == way).map(|own| &*own.1));
+        (!names.is_empty()).then(|| format!("{title}: {}", names.join(", ")))
+    };
+    let ways = Vec::from_iter([(0, "out"), (1, "back")].into_iter().filter_map(of_way));
+    if ways.is_empty() { Value::Null } else { Value::Text(ways.join("; ")) }
+}
