@@ -11,6 +11,7 @@ const seconds = (value) => (value == null ? "–" : `${exact(value)} s`);
 // Each measure's title, and the format of its values.
 const MEASURES = {
   dead_seconds: ["Dead", seconds],
+  route_pct: ["On the new route", percent],
   lost_pct: ["Loss", percent],
   retransmitted_pct: ["Retransmissions", percent],
   dropped_syns_pct: ["Dropped SYNs", percent],
@@ -18,9 +19,14 @@ const MEASURES = {
   delay_mean_ms: ["Delay", fromMillis],
   rtt_mean_ms: ["Round trip", fromMillis],
 };
-const KINDS = { link: "Link", tap: "Tap", site: "Site", asn: "System", group: "Group", total: "All traffic" };
+const KINDS = { link: "Link", route: "Route", tap: "Tap", site: "Site", asn: "System", group: "Group", total: "All traffic" };
 
 const plain = (time) => time.slice(0, 16).replace("T", " ");
+
+function movedRoute({ name, places, left_taps: left, joined_taps: joined }) {
+  const taps = (verb, text) => text && html("div", { class: "note name" }, `${verb} `, html("span", {}, text));
+  return html("div", {}, html("span", { class: "name" }, name ?? KINDS.total), places > 1 && ` and ${exact(places - 1)} more`, taps("left", left), taps("joined", joined));
+}
 
 function subject({ kind, name }) {
   const href = linkTo(kind === "link" ? "links" : "overview", { [kind]: name });
@@ -40,7 +46,7 @@ export async function changes(asked) {
   return [card("What got worse", `${compared ?? ""}${more}`,
     table([
       ["Kind", (row) => KINDS[row.kind]],
-      ["Name", subject],
+      ["Name", (row) => (row.kind === "route" ? movedRoute(row) : subject(row))],
       ["Measure", (row) => MEASURES[row.measure][0]],
       ["#Before", value("before")],
       ["#After", (row) => html("b", { class: row.ongoing && "bad" }, value("after")(row))],

@@ -1,6 +1,7 @@
 // All links ranked, and one link's incident: when it lost and delayed packets, and whose they were.
 
 import { chart, unitOf } from "./chart.js";
+import { linkCutCards } from "./cuts.js";
 import { card, compact, errorCard, exact, html, millis, percent, table, tile } from "./dom.js";
 import { chosen } from "./filters.js";
 import { MINUTE_MS, ask, changed, linkTo, minuteText, objects, problems, report } from "./query.js";
@@ -27,7 +28,8 @@ export async function links(asked, showEarly) {
   const sink = await asked;
   if (!sink.latest_minute) return [card("No records yet", "", `Nothing has been exported to ${sink.address}.`)];
   const question = { ...sink.period, ...chosen(), asn: null };
-  return question.link ? oneLink(question, showEarly) : allLinks(question);
+  if (question.link) return oneLink({ ...question, group: null }, question.group, showEarly);
+  return question.group ? linkCutCards(question, LINKS_LISTED) : allLinks(question);
 }
 
 async function allLinks(question) {
@@ -47,8 +49,9 @@ async function allLinks(question) {
     ], rows.slice(0, LINKS_LISTED), "No packet was seen to cross two taps, in this range and with these filters."))];
 }
 
-async function oneLink(question, showEarly) {
-  const [[link], minutes] = await Promise.all([report("links", question), report("links", { ...question, by: unitOf(question) })]);
+async function oneLink(question, group, showEarly) {
+  const [[link], minutes, groups] = await Promise.all([
+    report("links", question), report("links", { ...question, by: unitOf(question) }), linkCutCards({ ...question, group })]);
   const all = html("a", { href: changed({ link: null }) }, "Show all links");
   if (!link) {
     return [card("No such link in this range", "", html("p", { class: "warn name" },
@@ -68,6 +71,7 @@ async function oneLink(question, showEarly) {
       card("Loss", "Per 100 segments that entered the link. Click a point to see only its time.", overTime([["lost", (row) => row.lost_pct]], percent)),
       card("Delay", "From tap to tap. It includes the offset between their clocks, so trust its changes.",
         overTime([["mean", (row) => row.delay_mean_us], ["highest", (row) => row.delay_max_us]], millis))),
+    ...groups,
   ];
   const address = location.search;
   if (ranked?.address !== address || Date.now() - ranked.at > RANKING_KEPT_MS) {

@@ -1,6 +1,7 @@
 // Where routes are asymmetric, where the loss is, and how far the numbers can be trusted.
 
 import { chart, unitOf } from "./chart.js";
+import { systemCutCards } from "./cuts.js";
 import { bytes, card, compact, exact, html, millis, percent, share, table, tile } from "./dom.js";
 import { chosen } from "./filters.js";
 import { PAIRS_MAPPED, heatmap, pairLink } from "./heatmap.js";
@@ -18,7 +19,7 @@ function onlyPlace(site, group, asn) {
   const line = (before, name, after) => html("div", { class: "name" }, before, html("b", {}, name), after, " The search for connections cannot keep this filter.");
   return [
     ...(site ? [line("Only what the taps of ", site, " saw. Servers are not counted by site.")] : []),
-    ...(group ? [line("Only connections with an end in ", group, ". Routes, links and servers are not counted by group.")] : []),
+    ...(group ? [line("Only connections with an end in ", group, ". Servers are not counted by group, and its links are under Links.")] : []),
     ...(asn ? [line("Only connections with an end in autonomous system ", asn, ". Routes, links and servers are not counted by system.")] : []),
   ];
 }
@@ -85,7 +86,7 @@ export async function overview(asked) {
   ];
   const top = [...only, tiles({ paths, loss, handshakes }, { routes, resent, rtt }, established == null ? "" : " established", start)];
   const linkOfPair = (pair) => pairLink(pair, established == null ? null : "on");
-  if (!hasRoutes) return [...top, html("div", { class: "columns" }, charts, group && percentileCard(rtt))];
+  if (!hasRoutes) return [...top, html("div", { class: "columns" }, charts, group && percentileCard(rtt)), ...await systemCutCards(time, { group, asn })];
   return [
     ...top,
     html("div", { class: "columns" },

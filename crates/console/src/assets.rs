@@ -14,6 +14,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/changes.js", SCRIPT, include_str!("../assets/changes.js")),
     ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
     ("/connections.js", SCRIPT, include_str!("../assets/connections.js")),
+    ("/cuts.js", SCRIPT, include_str!("../assets/cuts.js")),
     ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),
     ("/filters.js", SCRIPT, include_str!("../assets/filters.js")),
     ("/health.js", SCRIPT, include_str!("../assets/health.js")),

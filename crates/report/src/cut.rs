@@ -2,7 +2,7 @@
 
 use crosstap_export::summary::Scope;
 
-use crate::query::BACKWARDS;
+use crate::query::{BACKWARDS, ONE_LINK};
 use crate::{By, Query, ReportError, ReportKind};
 
 /// What groups are counted within.
@@ -31,6 +31,7 @@ impl Cut {
             _ if query.time.is_backwards() => BACKWARDS,
             Cut::Link if !kind.has_loss() => "only the loss and links reports count a link by group",
             Cut::Link if query.asn.is_some() => "links are not counted by autonomous system; leave that out",
+            Cut::Link if query.link.is_some() && has_place => ONE_LINK,
             Cut::Link if !has_rows(By::Link) => "a link's groups go with --by group or link",
             Cut::System if !matches!(kind, ReportKind::Loss | ReportKind::Rtt) => {
                 "only the loss and rtt reports count an autonomous system by group"

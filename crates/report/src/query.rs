@@ -154,9 +154,7 @@ impl Query {
         } else if (by == By::Link || self.link.is_some()) && !(kind.has_loss() || kind == ReportKind::Rtt) {
             return refuse("besides the links report, only the loss and rtt reports know links");
         } else if self.link.is_some() && is_narrowed {
-            return refuse(
-                "one link cannot be narrowed to a tap, a site or an autonomous system; leave out either the link or those",
-            );
+            return refuse(ONE_LINK);
         } else if self.link.is_some() && is_of_places {
             return refuse(
                 "--link goes with --by link, group, total, minute, hour, day, week, client, server, client-prefix or server-prefix",
@@ -226,3 +224,4 @@ pub(crate) fn parse_link(text: &str) -> Result<String, &'static str> {
 }
 
 pub(crate) const BACKWARDS: &str = "--from must be earlier than --to";
+pub(crate) const ONE_LINK: &str = "one link cannot be narrowed to a tap, a site or an autonomous system; leave out either the link or those";

@@ -4,14 +4,14 @@ use crosstap_export::{Exporter, seal};
 use crosstap_record::Fate;
 use crosstap_report::{ReportKind, ReportTable, parse_time, report};
 use crosstap_testkit::Download;
-use crosstap_timing::SECOND;
+use crosstap_timing::{MINUTE, SECOND};
 use rand::Rng;
 
 use crate::fixture::{Fixture, options};
 
 const SINCE: &str = "--since 2027-01-15T08:20";
 
-async fn sink_of(mut exporter: Exporter) -> Fixture {
+pub async fn sink_of(mut exporter: Exporter) -> Fixture {
     let fixture = Fixture::empty();
     fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
     fixture
@@ -37,7 +37,7 @@ async fn steady_traffic_with_heavy_tails_lists_nothing() {
     for seed in 0..12 {
         let table = ask(&sink_of(Download::book(seed, 40, |_, _| ())).await, SINCE).await;
         assert_eq!(listed(&table), [""; 0], "seed {seed}");
-        assert!(note(&table, "Compared").contains("in 15 rows. Rises that chance"), "{:?}", table.notes);
+        assert!(note(&table, "Compared").contains("in 19 rows. Rises that chance"), "{:?}", table.notes);
     }
 }
 
@@ -197,5 +197,60 @@ async fn questions_without_an_answer_are_refused() {
     ] {
         let refusal = report(&fixture.sink, ReportKind::Changes, &options(line)).await.expect_err(line);
         assert!(refusal.to_string().contains(part), "{line}: {refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_moved_route_is_one_row_with_its_prefix_its_taps_and_its_minute() {
+    // Two prefixes leave their link for a third. The fourth's own sends a tenth of its connections elsewhere.
+    let fixture = sink_of(Download::book(9, 40, |own, rng| {
+        own.way = match (own.peer, own.minute) {
+            (0 | 1, 27..) => 2,
+            (0 | 1, _) => 0,
+            (3, 25..) if rng.random_bool(0.1) => 0,
+            (peer, _) => peer,
+        };
+        own.is_seen = own.peer != 1 || rng.random_bool(0.5);
+    }))
+    .await;
+    let table = ask(&fixture, SINCE).await;
+    let [row] = &table.rows[..] else { panic!("{table:?}") };
+    let cells = Vec::from_iter([0, 1, 3, 4, 5, 7, 9, 10, 11].map(|at| row[at].for_table()));
+    let taps = |peer| format!("out: core{peer}, peer{peer}; back: core{peer}, peer{peer}");
+    assert_eq!(
+        cells,
+        [
+            "route",
+            "192.0.0.0/24",
+            "0.000",
+            "100.000",
+            "2027-01-15T08:27:00Z",
+            "true",
+            &taps(0),
+            &taps(2),
+            "2"
+        ]
+    );
+    assert_eq!(listed(&ask(&fixture, &format!("{SINCE} --asn 64501")).await), ["AS64501 route_pct"]);
+}
+
+#[tokio::test]
+async fn a_move_is_listed_if_the_taps_of_one_of_its_ways_are_dark_and_noted_if_both_are() {
+    for (dark, rows) in [(&[(0, 30)][..], 1), (&[(2, 0)], 1), (&[(0, 30), (2, 0)], 0)] {
+        let mut exporter = Download::book(10, 40, |own, _| {
+            (own.is_seen, own.way) =
+                (own.peer != 1, if own.peer == 0 && own.minute >= 30 { 1 } else { own.peer });
+        });
+        let start = parse_time("2027-01-15T08:00").unwrap();
+        for &(tap, minute) in dark {
+            let times = start + minute * MINUTE..start + if minute == 0 { 30 } else { 40 } * MINUTE;
+            (tap..tap + 2).for_each(|tap| exporter.note_gap(tap, times.clone()));
+        }
+        let table = ask(&sink_of(exporter).await, SINCE).await;
+        assert_eq!(table.rows.len(), rows, "{dark:?}: {table:?}");
+        assert_eq!(
+            table.notes.iter().any(|note| note.ends_with("difference: route 192.0.0.0/24.")),
+            rows == 0
+        );
     }
 }

@@ -107,7 +107,7 @@ async fn a_links_clients_servers_and_prefixes_are_ranked_by_what_they_lost_on_it
 async fn a_filter_that_links_cannot_take_is_refused_with_its_cause() {
     let fixture = incident().await;
     for (kind, line, cause) in [
-        (ReportKind::Links, "--group business", "not counted by prefix group"),
+        (ReportKind::Links, "--asn 64500", "not counted by autonomous system"),
         (ReportKind::Links, "--by minute", "name it with --link"),
         (ReportKind::Loss, "--by client", "name it with --link"),
         (ReportKind::Links, "--link a>b --by client --site dc1", "cannot be narrowed"),

@@ -153,6 +153,16 @@ async fn a_row_with_both_legs_counts_each_connection_and_each_loss_once() {
 }
 
 #[tokio::test]
+async fn a_systems_groups_have_each_connection_and_each_loss_once_on_both_sides_of_the_nat() {
+    let fixture = sink_of(100, |_, _| BOTH).await;
+    for system in ["--asn 1 --by group", "--asn 2 --by group"] {
+        let rows = ask(&fixture, ReportKind::Loss, system, "group connections retransmissions").await;
+        assert_eq!(rows, json!([["servers", 100, 600], ["even", 50, 300], ["odd", 50, 300]]), "{system}");
+    }
+    assert!(notes(&fixture, ReportKind::Links, "--by group").await.contains("group of their pool"));
+}
+
+#[tokio::test]
 async fn a_nat_is_a_link_with_its_lost_segments_and_dropped_syns_in_reports_and_metrics() {
     let fixture = sink_of(104, |number, [inside, _]| {
         if number >= 100 {
