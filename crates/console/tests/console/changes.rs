@@ -30,10 +30,12 @@ async fn a_lossy_link_heads_the_changes_and_a_range_without_a_past_is_no_all_cle
         ">192.0.3.0/24<",
         ">out: core0, peer0; back: core0, peer0<",
         ">AS64502<",
-        ">group4<",
     ];
     assert!(places.map(|text| page.find(text).expect(text)).is_sorted(), "{page}");
-    assert!(!page.contains("Not applied") && !page.contains(">group3<"), "{page}");
+    assert!(
+        !page.contains("Not applied") && page.contains(">group4<") && !page.contains(">group3<"),
+        "{page}"
+    );
     let link = render(&chromium, &server, &link_with(&page, "link=peer2")).await;
     assert!(link.contains("peer2 → core2</h1>"), "{link}");
 

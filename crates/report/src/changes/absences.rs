@@ -17,7 +17,7 @@ const UNEQUAL_ABSENCE: f64 = 0.1;
 pub struct Absences([BTreeSet<String>; 2]);
 
 impl Absences {
-    /// A tap that has traffic only in one period counts as away in the other.
+    /// A tap that is known only in one period counts as away in the other.
     pub fn of([before, after]: &[Coverage; 2], [earlier, later]: [&Period; 2], rise: &Rise) -> Absences {
         let stretches = [(earlier, &before.span, before, after), (later, &rise.minutes, after, before)];
         let away = stretches.map(|(period, minutes, own, other)| {

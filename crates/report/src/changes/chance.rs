@@ -127,9 +127,10 @@ impl Sample {
         self.extremes.map_or(0.0, |(least, most)| (most - mean) * (mean - least))
     }
 
-    /// How many independent terms its mean is worth. Those beyond one for each new connection may be of few long ones.
-    fn independent_terms(&self) -> f64 {
-        let (terms, begun) = (self.figure.count, self.witness.count.min(self.figure.count));
+    /// How many independent terms its mean is worth. Beyond one for each connection that is known to have `begun`, they
+    /// may be of few long ones.
+    fn independent_terms(&self, begun: f64) -> f64 {
+        let (terms, begun) = (self.figure.count, begun.min(self.figure.count));
         terms * terms / (begun + (terms - begun) * self.bookings.min(terms - begun + 1.0))
     }
 }
@@ -215,8 +216,9 @@ impl Series {
         };
         run.all.add(sample);
         let evidence = self.evidence(law, &run.all);
-        // A block that says more by itself is the real start, and what came before it was chance.
-        let start = alone.filter(|alone| alone.evidence > evidence.max(run.worst.evidence));
+        // A block that says more by itself is the real start, if what came before it may have been chance.
+        let is_weak = run.worst.evidence < needed_evidence(1, 1);
+        let start = alone.filter(|alone| is_weak && alone.evidence > evidence.max(run.worst.evidence));
         if start.is_some() || surplus(&run.all) <= 0.0 {
             if self.best.as_ref().is_none_or(|best| run.worst.evidence > best.evidence) {
                 self.best = Some(run.worst.into());
@@ -269,10 +271,10 @@ impl Series {
                 };
                 of_connections.max(surprise(before.figure, after.figure) / burst)
             }
-            Law::RoundTrip => of_mean(Sample::independent_terms),
+            Law::RoundTrip => of_mean(|sample| sample.independent_terms(sample.witness.count)),
             // A clock that moves changes no round trip.
             Law::Delay if after.witness.value() - before.witness.value() > rise / 2.0 => {
-                of_mean(|sample| sample.figure.count)
+                of_mean(|sample| sample.independent_terms(0.0))
             }
             Law::Delay => 0.0,
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use crosstap_export::Problem;
-use crosstap_export::summary::{Scope, Summary};
+use crosstap_export::summary::{NameId, Scope, Summary};
 
 use super::chance::{Series, Side};
 use super::figures::{Measure, Subject};
@@ -59,8 +59,18 @@ pub struct Coverage {
     pub minutes: u64,
     /// ...and from the first of those to the last.
     pub span: Range<u64>,
-    /// The taps that saw any.
+    /// The taps that saw any, or that the cluster knew.
     pub taps: BTreeSet<String>,
+}
+
+impl Coverage {
+    pub fn add_taps(&mut self, summary: &Summary, taps: impl Iterator<Item = NameId>) {
+        for tap in taps.filter_map(|tap| summary.names.get(tap)) {
+            if !self.taps.contains(tap) {
+                self.taps.insert(tap.to_owned());
+            }
+        }
+    }
 }
 
 impl<'a> Comparison<'a> {
@@ -88,11 +98,8 @@ impl<'a> Comparison<'a> {
         let (coverage, length) = (&mut self.coverage[side as usize], minutes.end - minutes.start);
         coverage.span = if coverage.minutes == 0 { minutes.start } else { coverage.span.start }..minutes.end;
         coverage.minutes += length;
-        for ((tap, _), row) in sums.tables.aggregates(Scope::Tap).rows() {
-            let name =
-                sums.names.get(*tap).filter(|name| row.connections() > 0 && !coverage.taps.contains(*name));
-            coverage.taps.extend(name.map(String::from));
-        }
+        let busy = sums.tables.aggregates(Scope::Tap).rows().iter().filter(|(_, row)| row.connections() > 0);
+        coverage.add_taps(&sums, busy.map(|(key, _)| key.0));
         self.precedes_version_6 |= sums.tables.routes.has_uncounted;
         let false_links = &FalseLinks::of(&sums);
         let nats = &Nats::settle(&mut sums);

@@ -26,7 +26,7 @@ use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::late::LateMinutes;
 use crate::load::{self, Amendments};
 use crate::missing::MissingTaps;
-use crate::surroundings::{inspect_undigested, look_back};
+use crate::surroundings::{inspect_undigested, look_ahead, look_back, trace_gaps};
 use crate::time::now;
 use crate::{Evidence, Query, ReportError, ReportTable, TimeRange, pauses};
 
@@ -94,6 +94,8 @@ async fn read(
             for (minute, events) in part.events() {
                 missing.add(minute, events);
                 finder.add(minute, events);
+                comparison.coverage[side as usize]
+                    .add_taps(events, events.tables.health.rows().iter().map(|(key, _)| key.0));
             }
             paused.merge(&part.sums.tables.pauses);
             sample.merge(&part.sample);
@@ -115,6 +117,8 @@ async fn read(
         });
     let ((), found) = futures::try_join!(parts, inspect_undigested(sink, &stretches))?;
     open.into_iter().for_each(|block| comparison.add(side, block, &missing));
+    look_ahead(sink, range.end, &mut missing).await?;
+    trace_gaps(sink, &mut missing).await?;
     finder.doubt(found.doubtful);
     let [mut dead_links, doubted_links] = finder.finish(&during(comparison.query, minutes));
     dead_links.retain(|_| wanted.links);

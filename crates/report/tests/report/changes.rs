@@ -1,6 +1,6 @@
 //! `report changes`, on steady traffic and on staged incidents.
 
-use crosstap_export::{Exporter, seal};
+use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::Fate;
 use crosstap_report::{ReportKind, ReportTable, parse_time, report};
 use crosstap_testkit::Download;
@@ -158,7 +158,7 @@ async fn a_missing_tap_that_hides_the_sound_traffic_is_a_note_and_one_that_hides
     assert_eq!(listed(&hidden), [""; 0]);
     assert!(note(&hidden, "look worse").contains("group group0"));
     assert!(note(&hidden, "no traffic any more").contains("link peer0>core0"));
-    note(&hidden, "Tap peer0 was missing");
+    note(&hidden, "peer2 were missing since 2027-01-15T08:20:00Z and");
     assert!(listed(&with_missing(0..1, 0.05).await).contains(&"- retransmitted_pct".into()));
 }
 
@@ -246,7 +246,10 @@ async fn a_move_is_listed_if_the_taps_of_one_of_its_ways_are_dark_and_noted_if_b
             let times = start + minute * MINUTE..start + if minute == 0 { 30 } else { 40 } * MINUTE;
             (tap..tap + 2).for_each(|tap| exporter.note_gap(tap, times.clone()));
         }
-        let table = ask(&sink_of(exporter).await, SINCE).await;
+        let fixture = sink_of(exporter).await;
+        let idle = ["peer1", "core1"].map(|tap| TapHealth { tap: tap.into(), ..TapHealth::default() });
+        fixture.publish(&[health_file("n1", start + SECOND, &idle)]).await;
+        let table = ask(&fixture, SINCE).await;
         assert_eq!(table.rows.len(), rows, "{dark:?}: {table:?}");
         assert_eq!(
             table.notes.iter().any(|note| note.ends_with("difference: route 192.0.0.0/24.")),

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::changes::sink_of;
 use crate::fixture::{Fixture, TAPS, options};
-use crate::late_gaps::{late_gap, publish};
+use crate::late_gaps::late_gap;
 
 /// Peer 2 loses much of group 4's. Returns the segments and the lost ones, by peer and group.
 async fn incident() -> (Fixture, BTreeMap<(u8, u8), [u32; 2]>) {
@@ -65,7 +65,9 @@ async fn each_group_has_its_part_of_each_link_and_system_and_the_one_that_is_hur
 #[tokio::test]
 async fn a_gap_that_is_found_late_takes_the_rates_of_its_own_links_groups_only() {
     let (fixture, _) = incident().await;
-    publish(&fixture, &[late_gap(4, 80..90, 4)]).await;
+    let mut exporter = Download::book(1, 0, |_, _| ());
+    exporter.note_late_gap(&late_gap(4, 80..90, 4));
+    fixture.publish(&seal("n1-0-99", vec![exporter.cut()])).await;
     let rate = async |line| fixture.report(ReportKind::Links, &options(line)).await[0]["lost_pct"].clone();
     assert!(rate("--link peer2>core2 --by group").await.is_null());
     assert!(rate("--link peer1>core1 --by group").await.is_f64());
