@@ -216,8 +216,8 @@ impl Series {
         };
         run.all.add(sample);
         let evidence = self.evidence(law, &run.all);
-        // A block that says more by itself is the real start, if what came before it may have been chance.
-        let is_weak = run.worst.evidence < needed_evidence(1, 1);
+        // A block that says more by itself is the real start, if an earlier rise had passed and may have been chance.
+        let is_weak = run.worst.minutes.end < minutes.start && run.worst.evidence < needed_evidence(1, 1);
         let start = alone.filter(|alone| is_weak && alone.evidence > evidence.max(run.worst.evidence));
         if start.is_some() || surplus(&run.all) <= 0.0 {
             if self.best.as_ref().is_none_or(|best| run.worst.evidence > best.evidence) {
