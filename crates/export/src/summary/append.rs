@@ -47,3 +47,10 @@ impl Flavor for Appender {
         Ok(self.0)
     }
 }
+
+pub(super) const PLAIN_DATA: &str = "numbers and strings always serialise";
+
+pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
+    const FASTEST: i32 = 1;
+    zstd::bulk::compress(bytes, FASTEST).expect("any bytes can be compressed")
+}

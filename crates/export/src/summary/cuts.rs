@@ -6,8 +6,9 @@ use std::net::IpAddr;
 use crosstap_record::{Booking, LinkBooking, PartialScope, Passage, Traffic};
 use serde::{Deserialize, Serialize};
 
+use super::append::{PLAIN_DATA, compress};
 use super::bounded::{BoundedTable, Weighed};
-use super::file::{Extended, PLAIN_DATA, compress};
+use super::extended::Extended;
 use super::nats::{LegBooking, Part};
 use super::{Aggregate, Count, Merge, NameId, RowKey};
 use crate::{FormatError, Labels};

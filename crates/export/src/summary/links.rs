@@ -47,7 +47,7 @@ pub struct LinkStats {
     pub stops: BTreeMap<u8, Stops>,
     /// How many directions went on without the downstream tap in each booking period.
     pub bypassed: [u32; (MINUTE.as_secs() / BOOKING_PERIOD.as_secs()) as usize],
-    /// The fields from here on are stored [after the row](super::file::Extended).
+    /// The fields from here on are stored [after the row](super::extended::Extended).
     #[serde(skip)]
     pub segments: Segments,
     /// The directions with a packet that arrived without the downstream tap's showing it, by the second in which it entered.

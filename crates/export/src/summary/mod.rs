@@ -11,6 +11,7 @@ mod cuts;
 mod digest;
 mod drops;
 mod established;
+mod extended;
 mod file;
 mod gaps;
 mod health;

@@ -100,7 +100,7 @@ pub struct Aggregate {
     /// partial one, and had handshake retries among the retransmissions.
     pub has_version_1: bool,
     /// The `one_way` connections that are not in `undetermined`, and [may be two-way](Opening::may_be_two_way). It is
-    /// stored [after the row](super::file::Extended), and not for servers.
+    /// stored [after the row](super::extended::Extended), and not for servers.
     #[serde(skip)]
     pub may_be_two_way: Count,
     /// The established connections' part of the row. It is stored after the row too.
