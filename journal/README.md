@@ -254,7 +254,7 @@ These mechanisms are gone too, though entries that still hold speak of them:
 | [The testers of 0.8.0](testers-of-0.8.0.md) | What they found and checked, their leads, and the runs after the fixes |
 | [Deletions](deletions.md), [what counts as delivered](what-counts-as-delivered.md), [admitted limits](admitted-limits.md) | Every place that deletes or calls something delivered; which limits are bugs |
 | [The last check of 0.7.0](check-after-low-shards.md), and those at [2a164900](check-after-spare-copies.md) and [cf5fbd9d](last-check-of-0.7.0.md) | The promises, the fault test, the simulator and a soak, after the last fix |
-| The check of the promises, on [takeovers and pauses](promise-check-of-takeovers-and-pauses.md), [turns and commits in flight](promise-check-of-turns-and-commits.md), [0.7.0](promise-check-of-0.7.0.md), [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
+| The check of the promises, on [0.9.0](promise-check-of-0.9.0.md), [takeovers and pauses](promise-check-of-takeovers-and-pauses.md), [turns and commits in flight](promise-check-of-turns-and-commits.md), [0.7.0](promise-check-of-0.7.0.md), [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
 | [Upgrades](upgrade-check.md), [load](load-on-one-machine.md) | Killing and upgrading the released versions; killing a node in a burst |
 | [Review of the speed work](review-of-speed-work.md) | Why folding was removed |
 | Second looks at the [tracker](second-look-tracker.md), [agent](second-look-agent.md), [copies](second-look-copies.md), [controller](second-look-control.md), and [sink and inputs](second-look-sink-and-inputs.md) | Independent attempts to break each fix |
