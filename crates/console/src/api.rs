@@ -1,7 +1,6 @@
 //! The JSON that the page asks for. Parameters are the options of `crosstap report`, `records` and `connections`.
 
-use std::collections::BTreeMap;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,36 +12,32 @@ use axum::{Json, Router};
 use clap::ValueEnum;
 use crosstap_connections::Survey;
 use crosstap_evidence::{Connection, Fetched, Selection};
+use crosstap_export::Problem;
 use crosstap_export::layout::minute_start;
-use crosstap_export::{Labels, Problem};
-use crosstap_record::Record;
-use crosstap_report::text::{Value, record_columns, shown_values};
+use crosstap_report::text::Value;
 use crosstap_report::{
-    Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, ReportKind,
-    ReportTable, TimeRange, Translation, Verdict, community_id, find_connections, find_records, first_minute,
+    RecordFilter, RecordStore, ReportError, ReportKind, ReportTable, TimeRange, Verdict, first_minute,
     latest_minute, pause_notes, port_of, reached, report_with_open,
 };
-use crosstap_sink::{Sink, SinkError, WalkOrder};
-use crosstap_timing::{CaptureTime, Micros};
-use futures::TryStreamExt;
+use crosstap_sink::{Sink, SinkError};
+use crosstap_timing::Micros;
 use futures::future::OptionFuture;
 use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::latest::{Latest, RECORDS_SHOWN, columns};
 use crate::packets::{self, ConnectionOptions, PacketSource};
 use crate::period::{PageRange, ShownMinutes, silent_for};
 use crate::users::{Asker, log_look_up};
 use crate::{OpenSource, StatusSource};
 
-const RECORDS_SHOWN: usize = 200;
 /// A search stops after this long, and says that it has.
 const SEARCH_TIME: Duration = Duration::from_secs(15);
 /// Joining reads the whole range twice before it has an answer, so it gives up sooner.
 const JOIN_TIME: Duration = Duration::from_secs(6);
 /// For how long a search of a table looks for files that were not shipped, from the newest back.
 const RECEIPTS_TIME: Duration = Duration::from_secs(2);
-const HELD_PIECES: usize = 500_000;
 /// How many queries run at once, since each may take a few hundred megabytes. Further ones wait.
 const QUERIES_AT_ONCE: usize = 4;
 
@@ -160,11 +155,11 @@ async fn records(
     let limit = |time| if verdict.is_ok() { time } else { Duration::ZERO };
     let (join_time, search_time) = (limit(JOIN_TIME), limit(SEARCH_TIME));
     let verdict = verdict.unwrap_or_else(|_| Ok(Verdict { problem: Some(silence()), note: None }))?;
-    let mut found = Latest { offers_packets: api.packets.is_some(), ..Latest::default() };
+    let mut found = Latest::new(false, api.packets.is_some());
     let search = async {
         match joined {
             true => timeout(join_time, found.add_connections(store, filter.clone())).await,
-            false => timeout(search_time, found.add_records(&api, &sink, filter.clone())).await,
+            false => timeout(search_time, found.add_records(api.table.as_ref(), &sink, filter.clone())).await,
         }
     };
     let last_seen = TimeRange { to: filter.time.to.filter(|_| !joined && !filter.active), ..filter.time };
@@ -190,10 +185,10 @@ async fn records(
     .await;
     let mut keyless =
         keyless.map(|doubt| doubt.unwrap_or_else(|_| Ok(Some(silence())))).transpose()?.flatten();
-    found.problems.extend(keyless.take_if(|_| found.rows.is_empty()));
+    found.problems.extend(keyless.take_if(|_| found.count == 0));
     let unchecked = unchecked.into_iter().chain(keyless.map(|doubt| doubt.text));
     let columns = columns(joined);
-    let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
+    let (rows, words) = found.shown();
     Problem::keep_first_of_each_file(&mut found.problems);
     Ok(Json(json!({
         "columns": columns,
@@ -233,9 +228,10 @@ async fn open_connections(
             Ok(error) => error.into(),
             Err(error) => ErrorResponse(StatusCode::BAD_GATEWAY, format!("{error:#}")),
         })?;
-    let mut found = Latest { is_held: true, offers_packets: api.packets.is_some(), ..Latest::default() };
+    let mut found = Latest::new(true, api.packets.is_some());
     doubts.extend(pieces.join(&api.sink, &filter, |joined| found.add_joined(joined)).await);
-    let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
+    doubts.extend(found.problems.iter().map(Problem::to_string));
+    let (rows, words) = found.shown();
     Ok(Json(json!({
         "columns": columns(true),
         "stopped_by": (has_more || found.count > RECORDS_SHOWN).then_some("count"),
@@ -290,83 +286,6 @@ async fn show_packets(
     tokio::task::spawn_blocking(move || show(&connection, &fetched))
         .await
         .map_err(|error| failure(error.into()))
-}
-
-fn columns(is_joined: bool) -> Vec<&'static str> {
-    let of_joined = ["pieces"].into_iter().chain(Translation::COLUMNS).filter(|_| is_joined);
-    record_columns().chain(["community_id"]).chain(of_joined).collect()
-}
-
-/// The rows that were seen last, of those that a search has found.
-#[derive(Default)]
-struct Latest {
-    /// The nodes still hold them.
-    is_held: bool,
-    offers_packets: bool,
-    /// The rows, ordered by `last_seen` and then as they were found.
-    rows: BTreeMap<(CaptureTime, usize), (Vec<Value>, serde_json::Value)>,
-    count: usize,
-    problems: Vec<Problem>,
-}
-
-impl Latest {
-    fn add_joined(&mut self, found: JoinedConnection) -> ControlFlow<()> {
-        self.add(&found.record, found.labels, Some(&found));
-        ControlFlow::Continue(())
-    }
-
-    async fn add_connections(
-        &mut self,
-        store: &dyn RecordStore,
-        filter: RecordFilter,
-    ) -> Result<(), ReportError> {
-        let limits = JoinLimits { held_pieces: HELD_PIECES, ..JoinLimits::default() };
-        self.problems = find_connections(store, filter, limits, |found| self.add_joined(found)).await?;
-        Ok(())
-    }
-
-    /// Stops once it has enough.
-    async fn add_records(&mut self, api: &Api, sink: &Sink, filter: RecordFilter) -> Result<(), ReportError> {
-        // What was open in a past range may end at any later time, but mostly soon.
-        let order = if filter.active && filter.time.to.is_some() {
-            WalkOrder::OldestFirst
-        } else {
-            WalkOrder::NewestFirst
-        };
-        let mut search = match &api.table {
-            Some(table) => filter.check().map(|()| table.find(filter, order, Some(RECORDS_SHOWN + 1)))?,
-            None => Box::pin(find_records(sink, filter, order)?),
-        };
-        while self.count <= RECORDS_SHOWN
-            && let Some(found) = search.try_next().await?
-        {
-            self.problems.extend(found.problems);
-            found.records.iter().rev().for_each(|record| self.add(record, &found.labels, None));
-        }
-        Ok(())
-    }
-
-    fn add(&mut self, record: &Record, labels: &Labels, joined: Option<&JoinedConnection>) {
-        self.count += 1;
-        let key = (record.last_seen, self.count);
-        if self.count <= RECORDS_SHOWN
-            || self.rows.first_entry().filter(|row| *row.key() < key).map(|row| row.remove()).is_some()
-        {
-            let mut row = shown_values(record, labels, self.is_held);
-            row.push(Value::Text(community_id(record.client, record.server)));
-            let nat = joined.and_then(|joined| joined.nat.as_ref());
-            if let Some(joined) = joined {
-                row.push(Value::Number(joined.pieces as i64));
-                row.extend(Translation::values(nat, record));
-            }
-            let mut words = json!(Explanation::of(record, labels, self.is_held).through(nat, record, labels));
-            if self.offers_packets {
-                words["packets"] =
-                    ConnectionOptions::parameters(&Connection::of(record, labels).with_legs(joined));
-            }
-            self.rows.insert(key, (row, words));
-        }
-    }
 }
 
 /// Lets an `address` have a port, as the pages show it.

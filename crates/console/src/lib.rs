@@ -4,6 +4,7 @@ mod access;
 mod api;
 mod assets;
 mod guesses;
+mod latest;
 mod metrics;
 mod packets;
 mod period;

@@ -17,6 +17,7 @@ use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::joined::Sieve;
 use crate::{ReportError, TimeRange, query, typed};
 
 /// How many files are opened at once. Only their footers are held.
@@ -204,7 +205,7 @@ impl RecordFilter {
 
     /// What the columns of every record that passes must hold. They spare decoding, and [`RecordFilter::passes`] decides.
     /// Those that are cheap to test come first. The columns lack the marks of `late` gaps.
-    fn conditions(&self, late: &LateGaps, isns: &NumberSet) -> Vec<Condition> {
+    pub(crate) fn conditions(&self, late: &LateGaps, isns: &NumberSet) -> Vec<Condition> {
         let mut all = Vec::new();
         let mut require = |columns: &[&str], test| all.push(Condition::new(columns, test));
         let word = |word: &str| CellTest::Among(vec![word.to_owned()]);
@@ -323,19 +324,21 @@ pub fn find_records(
             ..FoundRecords::default()
         })
     };
-    Ok(search_files(sink, filter, order).chain(stream::once(missing)))
+    Ok(search_files(sink, filter, None, order).chain(stream::once(missing)))
 }
 
-/// Searches the files that are there. The records have the marks of the gaps that were found late.
+/// Searches the files that are there. The records have the marks of the gaps that were found late. Those that do not pass
+/// the `sieve` may be left out.
 pub(crate) fn search_files(
     sink: &Sink,
     filter: RecordFilter,
+    sieve: Option<Sieve>,
     order: WalkOrder,
 ) -> impl Stream<Item = Result<FoundRecords, SinkError>> {
     let search = async move {
         let (late, problems) = read_late_gaps(sink, filter.last_seen(Micros::MAX).minutes()).await?;
         let unread = (!problems.is_empty()).then(|| Ok(FoundRecords { problems, ..FoundRecords::default() }));
-        Ok(stream::iter(unread).chain(search_with(sink, filter, order, late)))
+        Ok(stream::iter(unread).chain(search_with(sink, filter, sieve, order, late)))
     };
     search.try_flatten_stream()
 }
@@ -343,6 +346,7 @@ pub(crate) fn search_files(
 fn search_with(
     sink: &Sink,
     filter: RecordFilter,
+    sieve: Option<Sieve>,
     order: WalkOrder,
     late: LateGaps,
 ) -> impl Stream<Item = Result<FoundRecords, SinkError>> {
@@ -353,9 +357,17 @@ fn search_with(
     let open = move |file: RecordPath| {
         let late = late.within(&file.minutes);
         let (source, path, conditions) = (sink.clone(), file.path.clone(), of_files.conditions(&late, &isns));
+        let alternatives = sieve.as_ref().map(|sieve| sieve.alternatives(&late));
         let parts = off_thread(move || {
             let records = Arc::new(source.record_file_in_parts(&path)?);
             let candidates = records.candidates(&conditions)?.into_iter();
+            // No column of version 1 tells its pieces apart.
+            let candidates = candidates.filter_map(|candidate| match &alternatives {
+                Some(alternatives) if !records.footer().is_version_1() => {
+                    records.narrow(candidate, alternatives)
+                }
+                _ => Some(candidate),
+            });
             Ok(Vec::from_iter(candidates.map(|candidate| Ok((records.clone(), candidate)))))
         });
         async move {

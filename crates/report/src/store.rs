@@ -19,6 +19,11 @@ pub trait RecordStore: Sync {
     /// The records that pass `filter`, in any order.
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>>;
 
+    /// The store, if it is no more than a sink's files. A search of those can pass over records by any of their columns.
+    fn files(&self) -> Option<&Sink> {
+        None
+    }
+
     /// Why records that were last seen in `time` may be missing.
     fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>>;
 
@@ -35,7 +40,11 @@ impl RecordStore for Sink {
     }
 
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
-        search_files(self, filter, WalkOrder::OldestFirst).boxed()
+        search_files(self, filter, None, WalkOrder::OldestFirst).boxed()
+    }
+
+    fn files(&self) -> Option<&Sink> {
+        Some(self)
     }
 
     fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {

@@ -94,7 +94,7 @@ impl Condition {
             (CellTest::Between(range), ColumnKind::Flag | ColumnKind::Number | ColumnKind::Time) => {
                 marker.mark(|cells, row| cells.scalar(row).is_some_and(|cell| range.contains(&cell)))
             }
-            (CellTest::OneOf(numbers), ColumnKind::Number) => {
+            (CellTest::OneOf(numbers), ColumnKind::Number | ColumnKind::Time) => {
                 marker.mark(|cells, row| cells.scalar(row).is_some_and(|cell| numbers.contains(&cell)))
             }
             (

@@ -46,7 +46,7 @@ impl Fetched {
 }
 
 /// The pages that one search of a row group has fetched, by column. Its rows only get fewer, so they serve to its end.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct HeldPages(BTreeMap<usize, Vec<PageRun>>);
 
 impl RecordFile {

@@ -45,6 +45,8 @@ pub struct Candidate {
     row_group: usize,
     /// What is left to test, each in the columns that can still pass.
     conditions: Vec<Condition>,
+    /// Unless there are none, a row must also meet all conditions of one of these lists.
+    alternatives: Vec<Vec<Condition>>,
 }
 
 impl RecordFile {
@@ -75,30 +77,44 @@ impl RecordFile {
         labels: &mut Labels,
         each: impl FnMut(Record, &Labels),
     ) -> Result<(), FormatError> {
-        self.search(&Candidate { row_group, conditions: Vec::new() }, labels, each)
+        self.search(&Candidate { row_group, conditions: Vec::new(), alternatives: Vec::new() }, labels, each)
     }
 
     /// The row groups in which a row may meet all `conditions`.
     pub fn candidates(&self, conditions: &[Condition]) -> Result<Vec<Candidate>, FormatError> {
-        let mut candidates = Vec::from_iter((0..self.row_groups()).map(|row_group| {
-            let mut conditions = conditions.to_vec();
-            conditions.retain_mut(|condition| self.apply_statistics(row_group, condition));
-            Candidate { row_group, conditions }
+        let mut candidates = Vec::from_iter((0..self.row_groups()).map(|row_group| Candidate {
+            row_group,
+            conditions: self.left_to_test(row_group, conditions),
+            alternatives: Vec::new(),
         }));
-        candidates.retain(Candidate::can_pass);
+        candidates.retain(|candidate| can_pass(&candidate.conditions));
         match self.sectors {
             // Reading everything is how users check a file, and other readers trust its indexes.
             Some(sectors) if conditions.is_empty() => self.check_indexes(sectors)?,
             Some(sectors) => self.apply_bloom_filters(sectors, &mut candidates)?,
             None => {}
         }
-        candidates.retain(Candidate::can_pass);
+        candidates.retain(|candidate| can_pass(&candidate.conditions));
         Ok(candidates)
+    }
+
+    /// Narrows the candidate to the rows that meet all conditions of any of the `alternatives`. `None` if it has none.
+    pub fn narrow(&self, candidate: Candidate, alternatives: &[Vec<Condition>]) -> Option<Candidate> {
+        let left = alternatives.iter().map(|conditions| self.left_to_test(candidate.row_group, conditions));
+        let alternatives = Vec::from_iter(left.filter(|conditions| can_pass(conditions)));
+        if alternatives.iter().any(Vec::is_empty) {
+            return Some(candidate);
+        }
+        (!alternatives.is_empty()).then_some(Candidate { alternatives, ..candidate })
     }
 
     /// How many records [`RecordFile::search`] will give at the least.
     pub fn certain_rows(&self, candidate: &Candidate) -> usize {
-        if candidate.conditions.is_empty() { self.rows(candidate.row_group).unwrap_or(0) } else { 0 }
+        if candidate.conditions.is_empty() && candidate.alternatives.is_empty() {
+            self.rows(candidate.row_group).unwrap_or(0)
+        } else {
+            0
+        }
     }
 
     /// Calls `each` with the candidate's records that meet the conditions, in the file's order.
@@ -111,16 +127,31 @@ impl RecordFile {
         let search = || {
             let mut rows = Vec::from_iter(0..self.rows(candidate.row_group)?);
             let mut held = HeldPages::default();
-            for condition in &candidate.conditions {
-                self.keep_passing(candidate.row_group, condition, &mut rows, &mut held, labels)?;
-                if rows.is_empty() {
-                    return Ok(());
+            self.keep_passing(candidate.row_group, &candidate.conditions, &mut rows, &mut held, labels)?;
+            if !candidate.alternatives.is_empty() {
+                let all = std::mem::take(&mut rows);
+                for conditions in &candidate.alternatives {
+                    // What is fetched for one list's rows need not serve another's.
+                    let (mut own, mut held) = (all.clone(), held.clone());
+                    self.keep_passing(candidate.row_group, conditions, &mut own, &mut held, labels)?;
+                    rows.append(&mut own);
                 }
+                rows.sort();
+                rows.dedup();
+            }
+            if rows.is_empty() {
+                return Ok(());
             }
             self.assemble(candidate.row_group, &rows, &mut held, labels, each)
         };
         // The library panics on some damage that a version 1 file has no checksum to reveal.
         crosstap_host::panic::contain(search).map_err(FormatError::Damaged)?
+    }
+
+    fn left_to_test(&self, row_group: usize, conditions: &[Condition]) -> Vec<Condition> {
+        let mut conditions = conditions.to_vec();
+        conditions.retain_mut(|condition| self.apply_statistics(row_group, condition));
+        conditions
     }
 
     /// Drops the columns in which no row passes, as in those that the file lacks. Returns false if every row does.
@@ -137,7 +168,7 @@ impl RecordFile {
     /// Drops the columns that lack all values sought. The blocks of all filters are fetched at once.
     fn apply_bloom_filters(&self, sectors: Sectors, candidates: &mut [Candidate]) -> Result<(), FormatError> {
         let mut questions = Vec::new();
-        for Candidate { row_group, conditions } in candidates {
+        for Candidate { row_group, conditions, .. } in candidates {
             for condition in conditions {
                 questions
                     .extend(condition.values().map(|values| (*row_group, values, &mut condition.columns)));
@@ -171,18 +202,23 @@ impl RecordFile {
     fn keep_passing(
         &self,
         row_group: usize,
-        condition: &Condition,
+        conditions: &[Condition],
         rows: &mut Vec<usize>,
         held: &mut HeldPages,
         labels: &mut Labels,
     ) -> Result<(), FormatError> {
-        let mut passed = vec![false; rows.len()];
-        let readers = self.column_readers(row_group, &condition.columns, rows, held, labels)?;
-        for (&column, reader) in condition.columns.iter().zip(readers) {
-            condition.mark(column, reader, rows, &mut passed, labels)?;
+        for condition in conditions {
+            if rows.is_empty() {
+                break;
+            }
+            let mut passed = vec![false; rows.len()];
+            let readers = self.column_readers(row_group, &condition.columns, rows, held, labels)?;
+            for (&column, reader) in condition.columns.iter().zip(readers) {
+                condition.mark(column, reader, rows, &mut passed, labels)?;
+            }
+            let mut passed = passed.into_iter();
+            rows.retain(|_| passed.next() == Some(true));
         }
-        let mut passed = passed.into_iter();
-        rows.retain(|_| passed.next() == Some(true));
         Ok(())
     }
 
@@ -237,10 +273,8 @@ impl RecordFile {
     }
 }
 
-impl Candidate {
-    fn can_pass(&self) -> bool {
-        self.conditions.iter().all(|condition| !condition.columns.is_empty())
-    }
+fn can_pass(conditions: &[Condition]) -> bool {
+    conditions.iter().all(|condition| !condition.columns.is_empty())
 }
 
 struct RowCells<'a> {

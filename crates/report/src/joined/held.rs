@@ -1,15 +1,16 @@
 //! Pieces that wait in memory for the rest of their connections.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use crosstap_export::Labels;
 use crosstap_export::columns::Vocabulary;
+use crosstap_export::{Labels, NumberSet};
 use crosstap_record::Record;
 use crosstap_timing::CaptureTime;
 
+use super::sieve::Needs;
 use super::{halves, version_1};
 
 pub struct Piece {
@@ -89,8 +90,8 @@ pub struct HeldPieces {
     pieces: Vec<Packed>,
     /// Each by its digest and its beginning.
     families: HashSet<(u64, CaptureTime)>,
-    /// The digests of endpoints with early records. Two of their families may be one connection.
-    early: HashSet<u64>,
+    /// The digests of endpoints with early records, each with the higher port. Two of their families may be one connection.
+    early: HashMap<u64, u16>,
     scratch: Vec<u8>,
 }
 
@@ -101,7 +102,7 @@ impl HeldPieces {
             labels: Labels::default(),
             pieces: Vec::new(),
             families: HashSet::new(),
-            early: HashSet::new(),
+            early: HashMap::new(),
             scratch: Vec::new(),
         }
     }
@@ -109,15 +110,29 @@ impl HeldPieces {
     /// Whether a piece may belong with one that is held, or that will be.
     pub fn may_need(&self, piece: &Piece) -> bool {
         self.families.contains(&(piece.digest, piece.began.unwrap_or(CaptureTime::ZERO)))
-            || self.early.contains(&piece.digest)
+            || self.early.contains_key(&piece.digest)
             || halves::may_be_half(&piece.record)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// What each first piece has that it [may need](Self::may_need) now.
+    pub fn needs(&self) -> Needs {
+        let beginnings = self.families.iter().map(|(_, began)| began.as_micros().cast_signed());
+        let ports = self.early.values().map(|&port| i64::from(port));
+        Needs { beginnings: NumberSet::new(beginnings.collect()), ports: NumberSet::new(ports.collect()) }
     }
 
     /// `labels` are the piece's own. `None` if there are too many names.
     pub fn add(&mut self, mut piece: Piece, labels: &Labels) -> Option<()> {
         let record = &mut piece.record;
         relabel(record, labels, &mut self.labels)?;
-        self.early.extend(halves::is_early(record).then_some(piece.digest));
+        self.early.extend(
+            halves::is_early(record)
+                .then_some((piece.digest, record.client.port().max(record.server.port()))),
+        );
         self.scratch.clear();
         postcard::to_io(&(&piece.record, piece.is_version_1, piece.began), &mut self.scratch)
             .expect("memory takes any record");
@@ -135,14 +150,14 @@ impl HeldPieces {
             self.share = *self.share.start()..=last;
             self.pieces.retain(|piece| piece.digest <= last);
             self.families.retain(|&(digest, _)| digest <= last);
-            self.early.retain(|&digest| digest <= last);
+            self.early.retain(|&digest, _| digest <= last);
         }
     }
 
     /// Each connection's pieces, in time order and with the same roles.
     pub fn take_connections(&mut self) -> impl Iterator<Item = Vec<Record>> + use<> {
         let mut packed = std::mem::take(&mut self.pieces);
-        for piece in packed.iter_mut().filter(|piece| self.early.contains(&piece.digest)) {
+        for piece in packed.iter_mut().filter(|piece| self.early.contains_key(&piece.digest)) {
             piece.began = CaptureTime::ZERO;
         }
         packed.sort_unstable_by_key(|piece| (piece.began, piece.digest));

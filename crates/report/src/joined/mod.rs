@@ -7,6 +7,7 @@ mod nat;
 mod open;
 mod pieces;
 mod rows;
+mod sieve;
 pub(crate) mod version_1;
 
 use std::net::SocketAddr;
@@ -23,6 +24,7 @@ pub use pieces::JoinLimits;
 use pieces::{Connections, PieceSearch};
 pub(crate) use pieces::{Reading, too_many_names};
 pub(crate) use rows::RowFilter;
+pub(crate) use sieve::Sieve;
 
 use crate::{RecordFilter, RecordStore, ReportError};
 

@@ -2,19 +2,21 @@
 //!
 //! A first piece does not say that more will come, so the later pieces are gathered first, and a second pass
 //! hands on every record that none of them resumes. If they are too many to hold, this is repeated in rounds,
-//! each for a share of the connections.
+//! each for a share of the connections. Without an address to narrow them, the passes of a sink are [sieved](Sieve).
 
 use std::time::Duration;
 
 use crosstap_export::{FormatError, Labels, Problem};
 use crosstap_record::Record;
-use crosstap_sink::SinkError;
+use crosstap_sink::{SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 use super::halves;
 use super::held::{HeldPieces, Piece};
+use super::sieve::Sieve;
+use crate::lookup::search_files;
 use crate::{FoundRecords, RecordFilter, RecordStore, TimeRange};
 
 /// A piece of late packets ends at most `idle-timeout` before the rest of its connection begins. Records do not tell
@@ -86,13 +88,17 @@ impl<'a> Reading<'a> {
         Ok(self.problems)
     }
 
-    fn search(&mut self, filter: &RecordFilter, time: TimeRange) -> Chunks<'a> {
+    fn search(&mut self, filter: &RecordFilter, time: TimeRange, sieve: Option<Sieve>) -> Chunks<'a> {
         if time.is_backwards() {
             return stream::empty().boxed();
         }
         let read = self.read.get_or_insert(time);
         *read = TimeRange { from: read.from.min(time.from), to: read.to.zip(time.to).map(|(a, b)| a.max(b)) };
-        self.store.search(RecordFilter { time, ..filter.clone() })
+        let filter = RecordFilter { time, ..filter.clone() };
+        match self.store.files() {
+            Some(sink) => search_files(sink, filter, sieve, WalkOrder::OldestFirst).boxed(),
+            None => self.store.search(filter),
+        }
     }
 
     /// Holds each of the pieces in `held`'s share that `is_wanted`, and returns the others.
@@ -127,10 +133,13 @@ pub fn too_many_names(store: &dyn RecordStore) -> SinkError {
 
 type Chunks<'a> = BoxStream<'a, Result<FoundRecords, SinkError>>;
 
-/// Finds every connection that has a filter's endpoints and a piece in its time range, and may find others too.
+/// Finds every connection that has a filter's endpoints and a piece in its time range, and may find others too. It may leave
+/// out one that cannot pass the rest of the filter.
 pub struct PieceSearch<'a> {
     /// The filter for pieces, whose time range is of `last_seen`.
     filter: RecordFilter,
+    /// The whole filter, if the passes are sieved.
+    sieved: Option<Box<RecordFilter>>,
     step: Step<'a>,
 }
 
@@ -147,6 +156,11 @@ impl<'a> PieceSearch<'a> {
     pub fn new(filter: &RecordFilter, reading: &Reading) -> PieceSearch<'a> {
         let RecordFilter { addresses, endpoints, port, client_isns, began_before, .. } = filter.clone();
         let time = filter.last_seen(reading.margin);
+        // A margin ends the range of an active search, and only reading all of it shows which later pieces count.
+        let is_sieved = reading.store.files().is_some()
+            && (addresses.is_empty() && endpoints.is_empty() && client_isns.is_empty())
+            && !(filter.active && time.to.is_some());
+        let sieved = is_sieved.then(|| Box::new(filter.clone()));
         let filter = RecordFilter {
             addresses,
             endpoints,
@@ -156,7 +170,7 @@ impl<'a> PieceSearch<'a> {
             time,
             ..RecordFilter::default()
         };
-        PieceSearch { filter, step: Step::Gather(Some(0)) }
+        PieceSearch { filter, sieved, step: Step::Gather(Some(0)) }
     }
 
     pub async fn next(&mut self, reading: &mut Reading<'a>) -> Result<Option<Connections>, SinkError> {
@@ -165,9 +179,14 @@ impl<'a> PieceSearch<'a> {
                 Step::Gather(None) => return Ok(None),
                 Step::Gather(Some(first_digest)) => {
                     let mut held = Box::new(HeldPieces::new(first_digest..=u64::MAX));
-                    let chunks = match gather(&self.filter, reading, &mut held).await? {
+                    let chunks = match gather(&self.filter, self.sieved.is_some(), reading, &mut held).await?
+                    {
                         Some(kept) => stream::iter(kept).map(Ok).boxed(),
-                        None => reading.search(&self.filter, self.filter.time),
+                        None => {
+                            let sieve =
+                                self.sieved.clone().map(|rows| Sieve::FirstPieces(held.needs(), Some(rows)));
+                            reading.search(&self.filter, self.filter.time, sieve)
+                        }
                     };
                     self.step = Step::PassOn(held, chunks);
                 }
@@ -201,25 +220,30 @@ impl<'a> PieceSearch<'a> {
 /// Holds every piece of the connections in the time range, except the first pieces within it. Returns those if they are few.
 async fn gather(
     filter: &RecordFilter,
+    is_sieved: bool,
     reading: &mut Reading<'_>,
     held: &mut HeldPieces,
 ) -> Result<Option<Vec<FoundRecords>>, SinkError> {
     let (TimeRange { from, to }, margin) = (filter.time, reading.margin);
     // The earliest beginning of any connection. No ending rules a later piece out: a FIN that only its ACK proved may
-    // come again.
-    let (mut open, mut reach) = (CaptureTime::MAX, LookBack(CaptureTime::MAX));
+    // come again. A sieve hides the beginnings of first pieces.
+    let mut open = if is_sieved { CaptureTime::ZERO } else { CaptureTime::MAX };
+    let mut reach = LookBack(CaptureTime::MAX);
     // Legs that are sought by their ISNs stay in memory anyway.
     let most_kept = MOST_KEPT + 3 * filter.client_isns.len();
-    let kept = scan(filter, filter.time, reading, held, most_kept, |piece, _| {
+    let sieve = is_sieved.then_some(Sieve::LaterPieces(reading.version_1_reach));
+    let chunks = reading.search(filter, filter.time, sieve);
+    let kept = scan(chunks, reading, held, most_kept, |piece, _| {
         // A piece of late packets can begin before the first.
         open = open.min(piece.began.unwrap_or(CaptureTime::ZERO)).min(piece.record.first_seen);
         reach.extend_for(piece);
         !piece.is_first()
     })
-    .await?;
+    .await?
+    .filter(|_| !is_sieved);
     if let Some(to) = to.filter(|&to| open < to) {
         let after = TimeRange { from: Some(to), to: to.checked_add(margin) };
-        scan(filter, after, reading, held, 0, |piece, held| {
+        scan_outside(filter, after, is_sieved, reading, held, |piece, held| {
             let resumed_from = piece.record.resumed_from;
             // It may carry on a half in the range, and have begun before that one.
             if held.may_need(piece) {
@@ -232,7 +256,8 @@ async fn gather(
     let Some(from) = from else { return Ok(kept) };
     let mut end = from;
     while let Some(start) = Some(reach.0.max(from.saturating_sub(margin))).filter(|&start| start < end) {
-        scan(filter, TimeRange { from: Some(start), to: Some(end) }, reading, held, 0, |piece, held| {
+        let before = TimeRange { from: Some(start), to: Some(end) };
+        scan_outside(filter, before, is_sieved, reading, held, |piece, held| {
             let Record { resumed_from, first_seen, .. } = piece.record;
             // The first pieces in the range are not held, so take each piece that precedes one of their time.
             let leads = resumed_from.is_some_and(|began| began > first_seen && began >= open);
@@ -261,16 +286,35 @@ impl LookBack {
     }
 }
 
-/// Holds the pieces that were last seen in `time` and that `is_wanted`. Returns the others, if they are at most `most_kept`.
-async fn scan(
+/// Holds the pieces that were last seen in `time` and that `is_wanted`. It may want a first piece only if a held one needs it.
+async fn scan_outside(
     filter: &RecordFilter,
     time: TimeRange,
+    is_sieved: bool,
+    reading: &mut Reading<'_>,
+    held: &mut HeldPieces,
+    mut is_wanted: impl FnMut(&Piece, &HeldPieces) -> bool,
+) -> Result<(), SinkError> {
+    let sieve = is_sieved.then_some(Sieve::LaterPieces(reading.version_1_reach));
+    let chunks = reading.search(filter, time, sieve);
+    scan(chunks, reading, held, 0, |piece, held| !(is_sieved && piece.is_first()) && is_wanted(piece, held))
+        .await?;
+    if is_sieved && !held.is_empty() {
+        let chunks = reading.search(filter, time, Some(Sieve::FirstPieces(held.needs(), None)));
+        scan(chunks, reading, held, 0, |piece, held| piece.is_first() && is_wanted(piece, held)).await?;
+    }
+    Ok(())
+}
+
+/// Holds the pieces that `is_wanted`. Returns the others, if they are at most `most_kept`.
+async fn scan(
+    mut chunks: Chunks<'_>,
     reading: &mut Reading<'_>,
     held: &mut HeldPieces,
     most_kept: usize,
     mut is_wanted: impl FnMut(&Piece, &HeldPieces) -> bool,
 ) -> Result<Option<Vec<FoundRecords>>, SinkError> {
-    let (mut chunks, mut kept, mut count) = (reading.search(filter, time), Vec::new(), 0);
+    let (mut kept, mut count) = (Vec::new(), 0);
     while let Some(found) = chunks.try_next().await? {
         let is_version_1 = found.is_version_1;
         let (others, labels) = reading.sift(found, held, &mut is_wanted)?;

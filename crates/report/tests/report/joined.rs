@@ -7,7 +7,7 @@ use crosstap_export::Labels;
 use crosstap_record::{Direction, Ending, Handshake, Inferred, PartialReason, Path, Record};
 use crosstap_report::text::{RecordPrinter, TextFormat, Value as CellText};
 use crosstap_report::{
-    JoinLimits, JoinedConnection, OpenPieces, ReportKind, Translation, find_connections, report,
+    JoinLimits, JoinedConnection, OpenPieces, RecordStore, ReportKind, Translation, find_connections, report,
 };
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde_json::{Value, json};
@@ -64,6 +64,10 @@ pub fn add_version_1_files(fixture: &Fixture) {
 
 /// The rows as `records --joined` prints them, in the order of their beginning.
 pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) -> Vec<Value> {
+    rows_in(&fixture.sink, filter, limits).await
+}
+
+pub async fn rows_in(store: &dyn RecordStore, filter: &str, limits: JoinLimits) -> Vec<Value> {
     let mut text = Vec::new();
     let extra = [&["pieces"][..], &Translation::COLUMNS].concat();
     let mut printer =
@@ -74,7 +78,7 @@ pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) ->
         printer.print_with_extra(&found.record, found.labels, extra).unwrap();
         ControlFlow::Continue(())
     };
-    assert_eq!(find_connections(&fixture.sink, options(filter), limits, print).await.unwrap(), []);
+    assert_eq!(find_connections(store, options(filter), limits, print).await.unwrap(), []);
     printer.finish().unwrap();
     let mut rows: Vec<Value> =
         serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect();

@@ -15,8 +15,8 @@ use crosstap_record::Record;
 use crosstap_sink::SinkError;
 use crosstap_timing::CaptureTime;
 pub use merge::NatLink;
-pub use rule::{Kin, Pairing, Unpaired};
-use rule::{SLACK, family, far_end, is_inside};
+pub use rule::{Kin, Pairing, SLACK, Unpaired};
+use rule::{family, far_end, is_inside};
 pub use translation::Translation;
 
 use super::held::{began, digest, relabel};
