@@ -125,7 +125,7 @@ function tiles({ paths, loss, handshakes = {} }, { routes = {}, resent = {}, rtt
     isTooSoon(asymmetric) ? awaited("Asymmetric") : tile("Asymmetric", asymmetric == null && least !== most ? "Unknown" : percent(asymmetric),
       [asymmetricNote, earlier(routes, "asymmetric_pct", percent)], asymmetric == null && "warn"),
     rate("Retransmitted", resent, "retransmitted_pct", percent,
-      `of ${compact(resent.packets ?? 0)}${which} packets${also(loss.handshake_retries, "handshake retries apart")}`),
+      `of ${compact(resent.packets ?? 0)}${which} packets, ACKs included${also(loss.handshake_retries, "handshake retries apart")}`),
     rate("Round trip", rtt, "rtt_mean_us", millis, `base ${millis(rtt.rtt_base_us)}`),
     tile("Left out", percent(leftOut),
       leftOut ? html("a", { href: linkTo("connections", { tap: state().tap, "partial-scope": "own_taps" }) }, leftOutNote) : leftOutNote,

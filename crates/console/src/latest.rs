@@ -9,18 +9,21 @@ use crosstap_output::TableSearch;
 use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
-    Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, Translation,
-    community_id, find_connections, find_records, relabel,
+    Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, TimeRange,
+    Translation, community_id, find_connections, find_records, latest_minute, relabel,
 };
 use crosstap_sink::{Sink, WalkOrder};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, MINUTE, Micros};
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use serde_json::json;
 
 use crate::packets::ConnectionOptions;
 
 pub const RECORDS_SHOWN: usize = 200;
 const HELD_PIECES: usize = 500_000;
+/// How far before the latest minute the searches begin that may spare the whole one.
+const TRIED_FIRST: [Micros; 2] = [MINUTE, MINUTE.times(8)];
 
 pub fn columns(is_joined: bool) -> Vec<&'static str> {
     let of_joined = ["pieces"].into_iter().chain(Translation::COLUMNS).filter(|_| is_joined);
@@ -58,11 +61,34 @@ impl Latest {
         ControlFlow::Continue(())
     }
 
+    /// Fills an empty list. If the range's last minutes have more rows than are shown, the earlier ones need not be read.
     pub async fn add_connections(
         &mut self,
         store: &dyn RecordStore,
         filter: RecordFilter,
     ) -> Result<(), ReportError> {
+        // With either, a row that was seen last may pass only by what it did earlier.
+        let goes_by_last_seen = filter.time.to.is_none() && !(filter.active && filter.retransmitted);
+        let sink = store
+            .files()
+            .filter(|_| goes_by_last_seen && filter.addresses.is_empty() && filter.endpoints.is_empty());
+        let latest = OptionFuture::from(sink.map(latest_minute)).await.transpose()?.flatten();
+        for from in latest.into_iter().flat_map(|latest| TRIED_FIRST.map(|time| latest.saturating_sub(time)))
+        {
+            if filter.time.from < Some(from) {
+                let mut recent = Latest::new(self.is_held, self.offers_packets);
+                let time = TimeRange { from: Some(from), to: None };
+                recent.join(store, RecordFilter { time, ..filter.clone() }).await?;
+                if recent.count > RECORDS_SHOWN {
+                    *self = recent;
+                    return Ok(());
+                }
+            }
+        }
+        self.join(store, filter).await
+    }
+
+    async fn join(&mut self, store: &dyn RecordStore, filter: RecordFilter) -> Result<(), ReportError> {
         let limits = JoinLimits { held_pieces: HELD_PIECES, ..JoinLimits::default() };
         let problems = find_connections(store, filter, limits, |found| self.add_joined(found)).await?;
         self.problems.extend(problems);

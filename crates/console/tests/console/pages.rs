@@ -233,3 +233,24 @@ async fn either_button_applies_the_range_and_the_search_that_were_typed() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_search_that_stops_at_the_last_minutes_has_the_rows_of_the_whole_range() {
+    let server = Server::start(None, None).await;
+    let search = async |filter: &str| {
+        let (_, answer) =
+            server.get(&format!("/api/records?joined&active&{filter}"), "Host: localhost").await;
+        let answer: serde_json::Value =
+            serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
+        json!([answer["stopped_by"], answer["rows"], answer["words"]])
+    };
+    for (filter, stopped_by) in [
+        ("from=2027-01-15", json!("count")),
+        ("path=asymmetric", json!("count")),
+        ("c2s-tap=dc2-tap01&established", json!(null)),
+    ] {
+        let found = search(filter).await;
+        assert!(found == search(&format!("{filter}&to=2027-01-16")).await, "{filter}");
+        assert!(found[0] == stopped_by && found[1][0].is_array(), "{filter}: {}", found[0]);
+    }
+}
