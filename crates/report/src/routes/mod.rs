@@ -67,7 +67,10 @@ fn plan(query: &Query) -> Result<(By, RouteScope), ReportError> {
         (None, Some(_)) => (By::Asn, RouteScope::System),
         (None, None) => (By::Total, RouteScope::Total),
     };
-    let by = query.by.unwrap_or(by);
+    let by = match query.by.unwrap_or(by) {
+        By::ServerPrefix => By::Prefix,
+        by => by,
+    };
     let scope = match by {
         _ if query.time.is_backwards() => return refuse(BACKWARDS),
         _ if query.link.is_some() => {

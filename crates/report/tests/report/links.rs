@@ -145,9 +145,11 @@ async fn prefixes_can_be_asked_for_by_their_side() {
     assert_eq!(ranked("client-prefix").await, ranked("prefix").await);
     assert_eq!(ranked("server-prefix").await, json!([["192.0.2.0/24", 13], ["2001:db8:f::/48", 9]]));
     let fixture = Fixture::full().await;
-    let failed = async |line| fixture.report(ReportKind::Handshakes, &options(line)).await;
-    assert!(!failed("--by prefix").await.is_empty());
-    assert_eq!(failed("--by server-prefix").await, failed("--by prefix").await);
+    for kind in [ReportKind::Handshakes, ReportKind::Routes] {
+        let rows = fixture.report(kind, &options("--by prefix")).await;
+        assert!(!rows.is_empty() && rows == fixture.report(kind, &options("--by server-prefix")).await);
+        assert!(report(&fixture.sink, kind, &options("--by client-prefix")).await.is_err());
+    }
 }
 
 #[tokio::test]
