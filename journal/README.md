@@ -178,6 +178,8 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Counting through a NAT](nat.md) | Each figure from one leg, the NAT's loss from repeats, and a paired sample. |
 | [Joining a NAT's legs](joining-legs.md) | Both ISNs and no rival, found by a second search. The pool always has pseudonyms. |
 | [The console's search](console-search.md) | Join on the server, and search by what reports count; fall back to records when that takes too long. |
+| [Sieving a joined search](sieving-joined-searches.md) | Each pass names the records that it may need, and the console reads the latest minutes first. |
+| [What got in an operator's way](friction.md) | The first screen, times without a day, groups in `records`, and the order of taps. |
 | [Showing the packets](showing-the-packets.md) | Agents park a link at every node, and the window scale lies in a SYN's unused field. |
 | [Open connections](open-connections.md) | Ask the workers, a bounded part of a shard at a time. |
 | [Traffic alerts](traffic-alerts.md) | The console exports gauges of one finished minute; the thresholds, and the times to fire. |
