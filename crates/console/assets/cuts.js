@@ -30,12 +30,13 @@ export async function linkCutCards(question, limit = ROWS_LISTED) {
     ], rows, "No segment of this group is known to have entered a link, in this range and with these filters."))];
 }
 
-// A system's groups, or a group's systems.
+// A system's groups, or a group's systems. Of one system and one group, nothing else is counted.
 export async function systemCutCards(time, { group, asn }) {
   const [losses, delays] = await Promise.all(["loss", "rtt"].map((kind) => report(kind, { ...time, group, asn, by: asn ? "group" : "asn", limit: ROWS_LISTED })));
-  const [key, title] = asn ? [groupColumn, "Groups"] : [systemColumn, "Systems"];
+  const [key, title] = asn ? [groupColumn, `AS${asn.replace(/^as/i, "")}: groups`] : [systemColumn, `${group}: systems`];
   const list = (what, note, rows, ...columns) => card(`${title} ${what}`, `${note}${errorNote(rows)}`, table([key, ...columns], rows));
   return losses.length ? [html("div", { class: "columns" },
     list("with the most loss", "Of established connections.", losses, ["#Resent", (row) => exact(row.retransmissions)], ["#Of packets", (row) => percent(row.retransmitted_pct)]),
-    list("and their round trips", "The busiest come first.", delays, ["#Round trip", (row) => millis(row.rtt_mean_us)], ["#Base", (row) => millis(row.rtt_base_us)]))] : [];
+    list("and their round trips", "The busiest come first.", delays, ["#Round trip", (row) => millis(row.rtt_mean_us)], ["#Base", (row) => millis(row.rtt_base_us)]))]
+    : group && asn ? [card("No such traffic", "", "No established connection is known between this group and this system, in this range.")] : [];
 }

@@ -37,6 +37,7 @@ export async function overview(asked) {
     return [card("No records yet", "", `Nothing has been exported to ${sink.address}. This page looks again every 10 s.`)];
   }
   const [time, { tap, site, group, asn }] = [sink.period, chosen()];
+  if (group && asn) return systemCutCards({ ...time, tap, site }, { group, asn });
   const askOfAll = (kind, by, limit, more) => report(kind, { ...time, tap, site, group, asn, by, limit, ...more });
   // A scan or a flood would move loss, delay and asymmetry, so those are of established connections. Summaries before
   // version 4 refuse that. Any other refusal comes again below.

@@ -91,7 +91,8 @@ async fn a_filter_that_cannot_apply_is_explained_without_naming_options() {
     let Some(chromium) = find_program("chromium") else { return };
     let server = incident(None).await;
     for (address, cause) in [
-        ("group=mobile&asn=64500", "Only the loss and rtt reports count an autonomous system by group"),
+        ("group=mobile&asn=64500", "known between this group and this system"),
+        ("view=links&link=east>west&group=mobile&site=oslo", "One link cannot be narrowed"),
         ("link=west>north&site=oslo", "One link cannot be narrowed"),
         ("group=mobile&site=oslo", "not counted by tap or site"),
         ("link=west", "“west” does not fit the field Link"),
