@@ -8,12 +8,14 @@ import { health } from "./health.js";
 import { links } from "./links.js";
 import { overview } from "./overview.js";
 import { Refusal, ask, cancelRequests, changed, go, linkTo, notes, problems, state } from "./query.js";
+import { routes } from "./routes.js";
 
 const PLACES = ["site", "tap", "group", "link"];
 // `content` takes a promise of the sink's description, and a function that shows a part of the view early.
 // A view with `hasForm` shows the fields of its filters itself.
 const VIEWS = new Map([
   ["overview", { content: overview, filters: [...PLACES, "asn", "compare"] }],
+  ["routes", { content: routes, filters: ["site", "tap", "group", "asn"] }],
   ["changes", { content: changes, filters: [...PLACES, "asn", "compare"] }],
   ["links", { content: links, filters: PLACES }],
   ["health", { content: health, filters: ["tap"] }],

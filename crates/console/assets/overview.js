@@ -8,6 +8,7 @@ import { PAIRS_MAPPED, heatmap, pairLink } from "./heatmap.js";
 import { linkAnchor, lossRate } from "./links.js";
 import { Refusal, changed, linkTo, notes, problems, report, state } from "./query.js";
 import { LOSSY, ROWS_LISTED, askRankings, rankingCards } from "./rankings.js";
+import { leadingRoutes } from "./routes.js";
 import { isAboutStart, startLine, startOf } from "./start.js";
 
 const GROUPS_LISTED = 8;
@@ -20,7 +21,7 @@ function onlyPlace(site, group, asn) {
   return [
     ...(site ? [line("Only what the taps of ", site, " saw. Servers are not counted by site.")] : []),
     ...(group ? [line("Only connections with an end in ", group, ". Servers are not counted by group, and its links are under Links.")] : []),
-    ...(asn ? [line("Only connections with an end in autonomous system ", asn, ". Routes, links and servers are not counted by system.")] : []),
+    ...(asn ? [line("Only connections with an end in autonomous system ", asn, ". Pairs of taps, links and servers are not counted by system.")] : []),
   ];
 }
 
@@ -47,15 +48,16 @@ export async function overview(asked) {
   const leading = (kind) => (kind === "handshakes" ? {} : { established });
   const ask = (kind, by, limit) => askOfAll(kind, by, limit, leading(kind));
   const compare = state().compare || null;
-  const hasRoutes = !group && !asn;
+  const hasPairs = !group && !asn;
   // Servers are not counted by tap, but an alert of a flood at one tap leads here, and its victim is the next question.
-  const servers = hasRoutes && askRankings((kind, by, limit) => report(kind, { ...time, by, limit, ...leading(kind) }));
-  const [pairs, taps, gaps, worstServers, links, lossOverTime, rttOverTime, handshakesOverTime, [routes], [resent], [rtt], [handshakes], [paths], [loss]] = await Promise.all([
-    hasRoutes ? ask("asymmetry", "pair", PAIRS_MAPPED) : [],
+  const servers = hasPairs && askRankings((kind, by, limit) => report(kind, { ...time, by, limit, ...leading(kind) }));
+  const [routeCard, pairs, taps, gaps, worstServers, links, lossOverTime, rttOverTime, handshakesOverTime, [routes], [resent], [rtt], [handshakes], [paths], [loss]] = await Promise.all([
+    leadingRoutes({ ...time, tap, site, group, asn }),
+    hasPairs ? ask("asymmetry", "pair", PAIRS_MAPPED) : [],
     report("taps", time),
     report("gaps", time),
     servers,
-    hasRoutes ? ask("loss", "link", ROWS_LISTED) : [],
+    hasPairs ? ask("loss", "link", ROWS_LISTED) : [],
     ask("loss", unitOf(time)),
     ask("rtt", unitOf(time)),
     ask("handshakes", unitOf(time)),
@@ -87,9 +89,10 @@ export async function overview(asked) {
   ];
   const top = [...only, tiles({ paths, loss, handshakes }, { routes, resent, rtt }, established == null ? "" : " established", start)];
   const linkOfPair = (pair) => pairLink(pair, established == null ? null : "on");
-  if (!hasRoutes) return [...top, html("div", { class: "columns" }, charts, group && percentileCard(rtt)), ...await systemCutCards(time, { group, asn })];
+  if (!hasPairs) return [...top, routeCard, html("div", { class: "columns" }, charts, group && percentileCard(rtt)), ...await systemCutCards(time, { group, asn })];
   return [
     ...top,
+    routeCard,
     html("div", { class: "columns" },
       card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
         heatmap(taps, pairs, absent, { tap, site }, linkOfPair)),

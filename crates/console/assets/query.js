@@ -59,11 +59,16 @@ export class Refusal extends Error {
 // Without the base, a password in the page's own address would make the browser refuse the request.
 export const addressOf = (path, parameters) => new URL(`api/${path}${search(parameters)}`, location.origin + location.pathname);
 
-// A request with a `deadline`, which is a signal, is for one card. Its notes are left to that card.
-export async function ask(path, parameters = {}, deadline = null) {
+// Gives an answer without telling the view of its problems and notes.
+export async function request(path, parameters, deadline = null) {
   const response = await fetch(addressOf(path, parameters), { signal: deadline ? AbortSignal.any([requests.signal, deadline]) : requests.signal });
   if (!response.ok) throw new (response.status === 400 ? Refusal : Error)(await response.text());
-  const answer = await response.json();
+  return response.json();
+}
+
+// A request with a `deadline`, which is a signal, is for one card. Its notes are left to that card.
+export async function ask(path, parameters = {}, deadline = null) {
+  const answer = await request(path, parameters, deadline);
   answer?.problems?.forEach((problem) => problems.add(problem));
   if (!deadline) answer?.notes?.forEach((note) => notes.add(note));
   return answer;

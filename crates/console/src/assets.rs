@@ -23,6 +23,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/links.js", SCRIPT, include_str!("../assets/links.js")),
     ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
     ("/rankings.js", SCRIPT, include_str!("../assets/rankings.js")),
+    ("/routes.js", SCRIPT, include_str!("../assets/routes.js")),
     ("/query.js", SCRIPT, include_str!("../assets/query.js")),
     ("/start.js", SCRIPT, include_str!("../assets/start.js")),
 ];

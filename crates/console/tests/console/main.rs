@@ -8,6 +8,7 @@ mod links;
 mod metrics;
 mod open;
 mod pages;
+mod routes;
 mod server;
 mod start;
 mod users;
