@@ -51,8 +51,8 @@ async fn a_moved_route_leads_the_first_screen_and_opens_its_connections() {
     let server = moved().await;
     let script = "const cells = async () => [...(await find('main:not([aria-busy]) section tbody tr')).cells].map((cell) => cell.textContent);
         const first = await cells();
-        const title = (await find('main section h2')).textContent;
-        (await find('main section a')).click();
+        const title = (await find('main section:has(table) h2')).textContent;
+        (await find('main section:has(table) a')).click();
         await find('main[data-view=routes]');
         const titles = [...document.querySelectorAll('main h2')].map((own) => own.textContent);
         (await find(`main a[href*='asn=64502']`)).click();
@@ -76,8 +76,16 @@ async fn a_moved_route_leads_the_first_screen_and_opens_its_connections() {
 async fn minutes_without_routes_are_named_where_routes_are_shown_and_spoil_nothing_else() {
     let Some(chromium) = find_program("chromium") else { return };
     let server = moved().await;
-    let earlier = concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/formats/v5/cluster/records/.");
-    assert!(Command::new("cp").args(["-r", earlier]).arg(server.dir.path()).status().unwrap().success());
+    let earlier = concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/formats/v5/cluster/records");
+    assert!(
+        Command::new("cp")
+            .current_dir(earlier)
+            .args(["-r", "summaries", "connections"])
+            .arg(server.dir.path())
+            .status()
+            .unwrap()
+            .success()
+    );
     for (view, is_doubted) in [("overview", false), ("routes", true)] {
         let page =
             render(&chromium, &server, &format!("?view={view}&from=2026-01-01T00:00Z&to=2026-01-01T00:01Z"))

@@ -248,7 +248,7 @@ async fn among_a_thousand_taps_the_tables_stay_bounded_the_sum_exact_and_each_ro
     let (fixture, mut maker) = (Fixture::empty(), RecordMaker::new(9, 1000));
     (maker.unanswered, maker.with_data, maker.spacing) = (0.0, 1.0, 20 * MILLISECOND);
     let labels = Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default()));
-    let (mut truth, mut all) = (BTreeMap::<String, u64>::new(), 0);
+    let ([mut truth, mut prefixes], mut all) = (<[BTreeMap<String, u64>; 2]>::default(), 0);
     for commit in 0..3 {
         let mut exporter = Exporter::new(labels.clone());
         for record in maker.by_ref().take(12_000) {
@@ -259,6 +259,9 @@ async fn among_a_thousand_taps_the_tables_stay_bounded_the_sum_exact_and_each_ro
             *truth
                 .entry(format!("{} | {}", names(&record.c2s.taps), names(&record.s2c.taps)))
                 .or_default() += 1;
+            let prefix =
+                ipnet::IpNet::new_assert(record.server.ip(), if record.server.is_ipv4() { 24 } else { 48 });
+            *prefixes.entry(prefix.trunc().to_string()).or_default() += 1;
             all += 1;
         }
         fixture.publish(&seal(&format!("n1-0-{commit}"), vec![exporter.cut()])).await;
@@ -269,18 +272,24 @@ async fn among_a_thousand_taps_the_tables_stay_bounded_the_sum_exact_and_each_ro
         let number = |row: &Value, column: &str| row[column].as_f64().unwrap();
         for by in ["total", "prefix"] {
             let rows = fixture.report(ReportKind::Routes, &options(&format!("--by {by}"))).await;
-            assert_eq!(rows.iter().map(|row| number(row, "connections")).sum::<f64>(), f64::from(all));
+            assert_eq!(rows.iter().map(|row| number(row, "connections")).sum::<f64>(), all as f64);
             assert!(rows.iter().filter(|row| row["path"] != "folded").count() < 2 * WRITTEN_ROUTES);
         }
-        let notes = report(&fixture.sink, ReportKind::Routes, &options("")).await.unwrap().notes.concat();
-        let most_unlisted: u64 =
-            notes.split("up to ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+        let most_unlisted = async |query| {
+            let notes =
+                report(&fixture.sink, ReportKind::Routes, &options(query)).await.unwrap().notes.concat();
+            let most: u64 = notes.split("up to ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+            assert!(most < all / 1000, "{most} {query}");
+            most
+        };
+        let mut unlisted = prefixes.clone();
+        for row in fixture.report(ReportKind::Routes, &options("--by prefix")).await {
+            let Some(prefix) = row["prefix"].as_str() else { continue };
+            *unlisted.get_mut(prefix).unwrap() -= row["connections"].as_u64().unwrap();
+        }
+        assert!(unlisted.into_values().max().unwrap() <= most_unlisted("--by prefix").await);
         let (mut unlisted, rows) = (truth.clone(), fixture.report(ReportKind::Routes, &options("")).await);
-        assert_eq!(
-            [number(&rows[0], "error_pct"), f64::from(most_unlisted < 50)],
-            [0.0, 1.0],
-            "{most_unlisted}"
-        );
+        assert_eq!(rows[0]["error_pct"], 0.0);
         for row in rows.iter().filter(|row| row["path"] != "folded") {
             let [out, back] = ["way_out", "way_back"].map(|way| row[way].as_str().unwrap_or(""));
             let (expected, given) =
@@ -290,7 +299,7 @@ async fn among_a_thousand_taps_the_tables_stay_bounded_the_sum_exact_and_each_ro
                 "{row}"
             );
         }
-        assert!(unlisted.values().all(|&count| count <= most_unlisted));
+        assert!(unlisted.into_values().max().unwrap() <= most_unlisted("").await);
         digest_all(&fixture.sink, u64::MAX).await.unwrap();
     }
 }

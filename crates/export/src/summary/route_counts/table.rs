@@ -1,6 +1,6 @@
 //! Connections by place and route, in bounded room.
 //!
-//! When the table is full, all rows but the leading ones are *folded*: into their place's rest if it has a leader, and
+//! When the table is full, all rows but the leading ones are *folded*: into their place's rest if that place is busy, and
 //! otherwise into the table's. So the sum stays exact. The most that a folded row or place had is remembered, which bounds
 //! what a row can lack.
 
@@ -30,7 +30,7 @@ pub struct CountTable {
     route_indexes: foldhash::HashMap<RouteKey, u32>,
     #[serde(skip)]
     row_indexes: foldhash::HashMap<RowId, u32>,
-    /// How many rows hold what was folded. There is one for each leader's place at most, and one for each minute.
+    /// How many rows hold what was folded. Only the leaders' places and half as many others have one.
     #[serde(skip)]
     rests: usize,
 }
@@ -236,29 +236,32 @@ impl CountTable {
     #[inline(never)]
     fn with_leaders(&self, leaders: usize) -> CountTable {
         let size = |row: &RouteRow| row.connections.0.unsigned_abs();
-        let rank = |(id, route, row): (RowId, &RouteKey, &RouteRow)| match route.sight {
+        let rank_of = |(id, route, row): (RowId, &RouteKey, &RouteRow)| match route.sight {
             Sight::Folded => 0,
             _ => rank(size(row), id),
         };
-        let bar = bar(self.entries().map(rank).collect(), leaders);
-        let (leading, others): (Vec<_>, Vec<_>) = self.entries().partition(|&entry| rank(entry) > bar);
-        let kept = foldhash::HashSet::from_iter(leading.iter().map(|(id, ..)| (id.minute, id.place)));
-        let (mut table, mut lost, mut most) =
-            (CountTable::default(), foldhash::HashMap::<_, u64>::default(), 0);
+        let least = bar(self.entries().map(rank_of).collect(), leaders);
+        let (leading, others): (Vec<_>, Vec<_>) = self.entries().partition(|&entry| rank_of(entry) > least);
+
+        // A busy place keeps its sum also if that is spread over too many routes for any to lead.
+        let mut lost = foldhash::HashMap::<_, u64>::default();
+        for (id, _, row) in others.iter().filter(|(id, ..)| id.place != RoutePlace::Folded) {
+            let sum = lost.entry((id.minute, id.place)).or_default();
+            *sum = sum.saturating_add(size(row));
+        }
+        leading.iter().for_each(|(id, ..)| _ = lost.remove(&(id.minute, id.place)));
+        let least = bar(lost.iter().map(|(place, &sum)| rank(sum, place)).collect(), leaders / 2);
+        lost.retain(|place, sum| rank(*sum, place) <= least);
+
+        let (mut table, mut most) = (CountTable::default(), lost.values().copied().max().unwrap_or(0));
         for (id, route, row) in others {
-            let place = if kept.contains(&(id.minute, id.place)) { id.place } else { RoutePlace::Folded };
-            if place != id.place {
-                let sum = lost.entry(id.place).or_default();
-                *sum = sum.saturating_add(size(row));
-                most = most.max(*sum);
-            } else if route.sight != Sight::Folded {
-                most = most.max(size(row));
-            }
+            let place = if lost.contains_key(&(id.minute, id.place)) { RoutePlace::Folded } else { id.place };
+            most = most.max(if route.sight == Sight::Folded { 0 } else { size(row) });
             table.row(id.minute, place, &route.blank(Sight::Folded)).connections.merge(&row.connections);
         }
         for (id, route, row) in leading {
-            *table.row(id.minute, id.place, route) =
-                RouteRow { survived: row.survived.saturating_add(most), ..*row };
+            let survived = row.survived.saturating_add(most);
+            *table.row(id.minute, id.place, route) = RouteRow { survived, ..*row };
         }
         CountTable { folded: self.folded.saturating_add(most), ..table }
     }
