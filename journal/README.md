@@ -190,6 +190,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Outbox backlog](outbox-backlog.md) | Uploads adapt to the link, so that a backlog drains. |
 | [Private by default](private-by-default.md) | Files are for their owner alone, and the console has a token. |
 | [The next questions](next-questions.md) | Percentiles, victims, autonomous systems, plain words and the login proxy. |
+| [Routes](routes.md) | Count established connections by their ordered taps in bounded tables, and join a NAT's legs only where counts prove it. |
 | [Digests](digests.md) | A week's report reads merged hours and days. |
 | [Look-ups](look-ups.md) | Bloom filters, page indexes and a quick printer, each with its cost. |
 | [Retention](retention.md) | Age by counted minutes, and marks that tell expired from missing. |
