@@ -211,14 +211,27 @@ impl Trend {
                 .filter(|&(both, &follows)| follows && (both.0 - end).abs() <= reach)
                 .count()
         };
+        // An answer may wait, but none comes sooner than the clocks allow.
+        let is_too_soon = |at: usize| {
+            let (own, (level, _)) = self.standing_level(at, widest / AGREEMENT).zip(other[at])?;
+            Some((usual + own) * sign - level > widest / AGREEMENT)
+        };
+        let too_soon = (0..PARTS).filter(|&at| is_too_soon(at) == Some(true)).count();
         let (ends, strays) = ([both[0].0, both[0].0 + widest], follows.iter().filter(|&&own| !own).count());
         // Standing still must not pass for following a trend that mostly does.
-        let is_close =
-            4 * strays <= follows.len() && ends.iter().all(|&end| followers(end, widest / AGREEMENT) > 0);
+        let is_close = 4 * (strays + too_soon) <= follows.len() + too_soon
+            && ends.iter().all(|&end| followers(end, widest / AGREEMENT) > 0);
         let may_be_chance = mixes_routes
             && is_close
             && ends.iter().any(|&end| followers(end, widest / 2) < LEAST_WITNESSES + strays);
         (widest >= LEAST_MOVE.max(self.noise * ABOVE_NOISE) && !may_be_chance).then_some(is_close)
+    }
+
+    /// The level of a part that has none of its own, if those on both sides differ by at most `tolerance`.
+    fn standing_level(&self, at: usize, tolerance: SignedMicros) -> Option<SignedMicros> {
+        let (&(before, _), &(after, _)) =
+            self.levels[..at].iter().flatten().next_back().zip(self.levels[at..].iter().flatten().next())?;
+        (self.levels[at].is_none() && (after - before).abs() <= tolerance).then_some(before)
     }
 
     /// Whether most of the series that can tell follow it.
@@ -260,5 +273,31 @@ impl Trend {
             moves.push(ClockMove { span: start..end, grace });
         }
         moves
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two slow answers begin the way there, and `back` has the seconds and the delays of the way back.
+    fn finds_move(back: &[(u64, i64)]) -> bool {
+        let forth =
+            [(0, 21_234), (2, 52_353), (3, 11_924), (8, 12_331), (14, 11_658), (19, 11_621), (31, 12_617)];
+        let series = |all: &[(u64, i64)]| {
+            let delay = |&(second, us)| Delay {
+                time: CaptureTime::from_secs(second),
+                delay: SignedMicros::from_micros(us),
+                is_bare: true,
+            };
+            BTreeMap::from([(1, all.iter().map(delay).collect())])
+        };
+        !Delays([((0, 1), series(&forth)), ((1, 0), series(back))].into()).find_moves().is_empty()
+    }
+
+    #[test]
+    fn an_answer_that_comes_too_soon_refutes_a_move_and_one_that_waits_does_not() {
+        let with_third = |us| finds_move(&[(0, 25_378), (3, 34_000), (17, us)]);
+        assert_eq!([25_620, 34_500, 74_000].map(with_third), [false, true, true]);
     }
 }
