@@ -25,6 +25,18 @@ sorted rows were the same before and after.
 | 12 minutes of `demo`, live, in 1,045 files | 1.2 M | 33,826 | 3.4 s, 6.0 CPU-s | 2.1 s, 3.7 CPU-s |
 | An hour of `silences` | 2.4 M | 34,466 | 9.2 s, 12.1 CPU-s | 8.2 s, 10.3 CPU-s |
 
+The same hour with a short `commit-interval` has 3,025 files, where a live hour would have 5,400. Three runs each, with `--established`:
+
+| Search of that hour | Unsieved | Sieved | And the last minutes first |
+|---|---|---|---|
+| `records`, the busiest pair | 18.4, 25.0, 34.1 s | 4.0, 4.1, 8.6 s | |
+| Console, the same | not run; with 327 files it gave up after 6 s | 4.0, 4.1, 4.6 s | 0.77, 0.78, 1.3 s |
+| Console, with `to` | | | 3.4, 3.4, 3.7 s |
+| Console, a pair without connections | | | 2.9, 3.5, 3.9 s |
+
+So the target of 2 s is met for a busy pair in the console, and missed where all files must be opened. An earlier build had written these sinks' summaries, and the later
+builds could not decode them, so reading them for pauses is not fully in these times.
+
 ## What is left
 - A live cluster of three nodes writes 90 files a minute, however light its load. Opening them is then the cost: about 2 ms each for two passes and the audit, spread over
   footers, page faults and hand-overs between threads, with no entry over 15% of the profile. Fewer files or an index by tap would be needed.
