@@ -2,7 +2,7 @@
 
 import { card, exact, html, percent, table } from "./dom.js";
 import { chosen } from "./filters.js";
-import { ask, changed, linkTo, notes, objects, problems, request } from "./query.js";
+import { Refusal, ask, changed, linkTo, notes, objects, problems, request } from "./query.js";
 
 const ROUTES_LISTED = 25;
 const LEADING_ROUTES = 4;
@@ -71,7 +71,10 @@ export async function routes(asked) {
 export async function leadingRoutes(question) {
   const askBy = (by, limit) => request("report/routes", { ...question, by, limit });
   const hasPrefixes = !question.group && !question.asn;
-  const [all, prefixes] = await Promise.all([askBy("total", LEADING_ROUTES), hasPrefixes && askBy("prefix", ROUTES_LISTED)]);
+  // The overview's own questions say why its filters cannot be applied.
+  const [all, prefixes] = await Promise.all([askBy("total", LEADING_ROUTES), hasPrefixes && askBy("prefix", ROUTES_LISTED)])
+    .catch((error) => (error instanceof Refusal ? [] : Promise.reject(error)));
+  if (!all) return "";
   const moved = prefixes ? objects(prefixes).filter(isNew).slice(0, NEW_PREFIXES) : [];
   const place = moved.length ? [PREFIX[0], (row) => row.prefix ?? "all"] : null;
   const more = html("a", { href: changed({ view: "routes", compare: null }) }, "Show all routes");

@@ -22,7 +22,15 @@ impl PlaceRoutes {
             {
                 continue;
             }
+            // An inside leg that no outside leg continues, or not yet, shows only the beginning of a route.
+            let continued = outside.iter().fold(0, |sum: u64, own| sum.saturating_add(own.connections));
+            let rest = inside.connections.saturating_sub(continued);
             self.routes.retain(|route| !is_of(route, Leg::Inside));
+            let listed = self.routes.iter().fold(self.folded, |sum, own| sum.saturating_add(own.connections));
+            self.unknown = self
+                .unknown
+                .saturating_add(rest)
+                .min(self.unknown.max(self.connections.saturating_sub(listed)));
             for route in self.routes.iter_mut().filter(|route| is_of(route, Leg::Outside)) {
                 let [first, second] = if *end == End::Client { [inside, &*route] } else { [&*route, inside] };
                 route.ways = [first.ways[0].then(&second.ways[0]), second.ways[1].then(&first.ways[1])];

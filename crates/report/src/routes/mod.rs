@@ -23,7 +23,7 @@ use crate::{By, Query, ReportError, ReportTable};
 
 const UNORDERED: &str = "A > leads from a tap to the next. Nothing shows the order across a comma.";
 const UNKNOWN: &str = "A route is unknown if one of its taps had a gap, if it may be a known route less a missing or unwatched \
-                       tap, or if one side may only have been silent.";
+                       tap, or if one side or leg has yet to show.";
 const OPEN: &str =
     "A way with ? was seen only while other taps were missing or unwatched, and may pass those too.";
 const LEGS: &str =

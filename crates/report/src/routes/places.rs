@@ -22,7 +22,7 @@ pub struct PlaceRoutes {
     pub folded: u64,
     /// The busiest first.
     pub routes: Vec<Route>,
-    /// The NATs of which it has as many inside legs as outside ones, with none folded, and the ends that they rewrite.
+    /// The NATs of which it has about as many inside legs as outside ones, with none folded, and the ends that they rewrite.
     pub(super) balanced: Vec<(String, End)>,
 }
 
@@ -151,8 +151,8 @@ fn take_shortened(families: &mut BTreeMap<Family, Vec<Route>>, missing: &BTreeSe
     shortened
 }
 
-/// Gives a family one row for each order. Connections that show less of it go with those that show more, if those are
-/// nine tenths of all that they may belong to.
+/// Gives a family one row for each order. Connections that show less of it and those that show more share a row if either
+/// are nine tenths of both, and it says what those show.
 fn merge_orders(mut family: Vec<Route>) -> Vec<Route> {
     let is_open = family.iter().all(|route| route.is_open);
     family.sort_by_cached_key(|route| {
@@ -160,7 +160,7 @@ fn merge_orders(mut family: Vec<Route>) -> Vec<Route> {
     });
     family.dedup_by(|next, route| (next.ways == route.ways).then(|| route.add(next)).is_some());
     let mut merged = Vec::<Route>::new();
-    for route in family {
+    for mut route in family {
         let rivals = merged.iter().filter(|own| own.bears_out(&route));
         let all = rivals.fold(route.connections, |sum, own| sum.saturating_add(own.connections));
         match merged
@@ -168,7 +168,13 @@ fn merge_orders(mut family: Vec<Route>) -> Vec<Route> {
             .find(|own| own.bears_out(&route) && !is_much(all - own.connections, own.connections))
         {
             Some(fuller) => fuller.add(&route),
-            None => merged.push(Route { is_open, ..route }),
+            None => {
+                if !is_much(all - route.connections, route.connections) {
+                    let few = Vec::from_iter(merged.extract_if(.., |own| own.bears_out(&route)));
+                    few.iter().for_each(|own| route.add(own));
+                }
+                merged.push(Route { is_open, ..route });
+            }
         }
     }
     merged
@@ -197,10 +203,12 @@ impl LegSums {
         sum.max(0).cast_unsigned()
     }
 
-    /// The sides may differ by a hundredth, and by one connection that began on both sides of a minute's end.
+    /// The sides may differ a little, since their shards commit at different moments, and a connection can begin on both
+    /// sides of a minute's end.
     fn balanced(&self) -> impl Iterator<Item = &(String, End)> {
-        let is_even =
-            |[inside, outside]: [i64; 2]| inside.abs_diff(outside) <= 1 + inside.unsigned_abs() / 100;
+        let is_even = |[inside, outside]: [i64; 2]| {
+            !is_much(inside.abs_diff(outside).saturating_sub(1), inside.min(outside).unsigned_abs())
+        };
         self.legs.iter().filter(move |(_, legs)| is_even(**legs)).map(|(nat, _)| nat)
     }
 }

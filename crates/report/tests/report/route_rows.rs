@@ -211,6 +211,9 @@ async fn a_nats_legs_are_one_route_where_all_inside_legs_took_one_and_count_once
     book(["100.64.0.1", "198.51.100.1"], [&[2], &[2]], 6);
     book(["100.64.0.1", "198.51.100.1"], [&[3, 2], &[2, 3]], 2);
     book(["203.0.113.1", "198.51.100.1"], [&[1], &[1]], 8);
+    // The outside legs' shards have yet to commit the latest.
+    book(["100.64.0.1", "192.0.2.200"], [&[2], &[2]], 40);
+    book(["203.0.113.1", "192.0.2.200"], [&[1], &[1]], 37);
     let fixture = Fixture::empty();
     fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
     assert_eq!(
@@ -218,6 +221,8 @@ async fn a_nats_legs_are_one_route_where_all_inside_legs_took_one_and_count_once
         [
             "192.0.2.0/25 | in > out > peer | peer > out > in | 80.0 | null",
             "192.0.2.0/25 | in > out > peer | out > in | 20.0 | null",
+            "192.0.2.128/25 | in > out | out > in | 92.5 | null",
+            "192.0.2.128/25 | null | null | 7.5 | null",
             "198.51.0.0/16 | [cgn] > out | out > [cgn] | 100.0 | outside",
             "198.51.0.0/16 | in > [cgn] | [cgn] > in | 75.0 | inside",
             "198.51.0.0/16 | access > in > [cgn] | [cgn] > in > access | 25.0 | inside",
@@ -226,7 +231,27 @@ async fn a_nats_legs_are_one_route_where_all_inside_legs_took_one_and_count_once
     assert_eq!(rows(&fixture, "--asn 1", "asn connections").await, ["1 | 40", "1 | 10"]);
     assert_eq!(
         rows(&fixture, "--by group", "group connections leg").await,
-        ["mobile | 46 | inside", "mobile | 2 | inside"]
+        ["mobile | 86 | inside", "mobile | 2 | inside"]
+    );
+}
+
+#[tokio::test]
+async fn the_order_of_nine_tenths_of_a_routes_connections_stands_for_all_even_if_it_says_less() {
+    let mut exporter = exporter_of(&["a", "b"], PrefixGroups::default());
+    for (server, ordered, unordered) in [("10.1.0.1", 90, 10), ("10.2.0.1", 5, 45), ("10.3.0.1", 20, 10)] {
+        count(&mut exporter, ["10.0.0.1", server], [&[1, 0], &[0]], (0, ordered));
+        let mut record = RecordMaker::new(1, 1).next().unwrap();
+        (record.server, record.handshake) =
+            (SocketAddr::new(server.parse().unwrap(), 1), Handshake::Complete);
+        (0..unordered).for_each(|_| {
+            exporter.book(&Booking { time: START, taps: [&[0, 1], &[0]], ..Booking::of(&record) })
+        });
+    }
+    let fixture = Fixture::empty();
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    assert_eq!(
+        rows(&fixture, "--by prefix", "way_out connections").await,
+        ["b > a | 100", "a, b | 50", "b > a | 20", "a, b | 10"]
     );
 }
 

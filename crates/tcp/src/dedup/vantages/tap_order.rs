@@ -9,7 +9,7 @@ use crate::Connection;
 
 impl Connection {
     /// The order of those of `taps` that the direction passes now. It has nothing that only clocks say, or that stamps
-    /// contradict, and no link to a sprayed branch.
+    /// contradict, and no two taps of which one has a third beside it.
     #[inline]
     pub fn tap_order(&self, sender: Side, taps: &[TapId]) -> TapOrder {
         let Ok((sender, peer)) = self.full().map(|full| full.pair(sender)) else {
@@ -19,7 +19,7 @@ impl Connection {
         let peer = peer.vantages.as_deref();
         let hops = vantages.hops(peer);
         let is_shown = |hop: &&Hop| {
-            !(hop.is_guessed || hop.is_sprayed)
+            !(hop.is_guessed || hop.may_skip_tap)
                 && (hops.len() == 1 || vantages.adjacency(hop, peer) > Certainty::Doubtful)
         };
         TapOrder::among(taps, hops.iter().filter(is_shown).map(Hop::link))
