@@ -41,3 +41,5 @@ Nobody has measured a real carrier's mix.
 
 - The first fold kept a prefix only if one of its routes led. A busy prefix that was spread over many routes was lost whole, and the bound on the week was 1,174,030 connections. Keeping the sums of the busiest others made it 70,642.
 - The first prefixes were one bit too long. An IPv4 range ends one 128-bit step after its last address, not at the next address.
+- The legs were first joined only if their counts were within 1%. In a range that is open to the present they differ by a commit, and the row fell into three in 16 of 19 polls. A tenth is now allowed, and the surplus is unknown.
+- Under spraying, 2% of the connections took the taps of two branches for neighbours, which made seven rows of one route. A link now needs ends without a rival.
