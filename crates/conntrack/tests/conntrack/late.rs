@@ -268,6 +268,20 @@ fn two_directions_that_only_a_late_packet_ties_together_count_once() {
     assert!(united >= 10, "{united}");
 }
 
+/// It passes the stalled tap for a second, in which each side sends 2 MB. No timestamps tie what follows to what came before.
+#[test]
+#[should_panic(expected = "counts twice")]
+fn two_records_with_both_directions_that_only_late_packets_tie_together_count_once() {
+    let mut ends = Endpoints::new(1, 7);
+    let mut sightings = Vec::from_iter(ends.establish(at(9), 10 * MS).map(|packet| (0, packet)));
+    for (turn, sender) in (0..110).zip([Side::Low, Side::High].into_iter().cycle()) {
+        let packet = ends.send(at(10) + turn * 10 * MS, sender, Flags::ACK, 40_000);
+        sightings.push(((turn < 100).into(), packet));
+    }
+    let (records, _) = Run::with_stall(1, 10..32).play(&sightings);
+    assert_eq!(connections(&records).len(), 1, "it counts twice");
+}
+
 /// Connections that are picked up midway, and whose packets each pass one of the taps or none.
 fn scattered(rng: &mut StdRng) -> Vec<Sighting> {
     let mut sightings = Vec::new();
