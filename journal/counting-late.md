@@ -159,6 +159,7 @@ A late segment ties two halves as a punctual one does: it continues one and answ
 
 | With each change added | Keys with more connections than without the stall |
 |---|--:|
+| None | 334 |
 | Halves are united | 41 |
 | A key with a piece of late packets stays on the late path, and a side that only closed pieces saw may skip bytes | 6 |
 | A piece that follows another connection adopts the direction that only that one saw | 3 |
