@@ -460,6 +460,15 @@ async fn an_open_piece_is_not_joined_with_the_half_that_it_includes() {
 }
 
 #[tokio::test]
+async fn an_open_piece_of_late_packets_is_joined_with_the_half_that_it_overlaps() {
+    let pieces = early_halves(0).await.records;
+    let fixture = Fixture { records: pieces[..2].to_vec(), ..Fixture::empty() };
+    fixture.publish(&fixture.commits().concat()).await;
+    let open = Record { first_seen: pieces[1].first_seen, ..pieces[2].clone() };
+    assert_eq!(pieces_with_open(&fixture, vec![open]).await, [3]);
+}
+
+#[tokio::test]
 async fn a_loss_that_is_taken_back_is_on_no_link() {
     let mut pieces = early_halves(0).await.records[..3].to_vec();
     for (taken_back, left) in [(-5, vec![]), (-3, vec![2])] {
