@@ -49,6 +49,7 @@ One shard of full load, 140 taps, a stall of 20 s, in a model. Cells give one ta
 | A piece's only packet is a late copy at a remembered tap | It had no taps, and the summaries dropped it |
 | Three pieces close during one debt, under a short idle timeout | The second burst of late packets began a new connection |
 | Ports are reused beside a refused attempt | The attempt took the other connection's late packets |
+| A new, starved cluster's shard has had nothing from a tap that owes other shards | It went on by the most that may be owed, 31 s from time zero, and `report gaps` began in 1970. An independent check (a model) found it |
 | A piece of late packets begins before the first piece | The joined row kept `resumed_from`, in 48 of 63,567 rows after one stall |
 
 ## Against the rival

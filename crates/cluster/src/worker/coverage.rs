@@ -192,7 +192,7 @@ impl Coverage {
         Some(match self.leaves.get(tap) {
             Some(&Leave::Behind { until }) if has_begun() => reach.max(until),
             Some(&Leave::Paying { until, most_owed })
-                if reach < self.passed || self.debtors.get(tap) == Some(&true) =>
+                if reach < self.passed || (self.debtors.get(tap) == Some(&true) && has_begun()) =>
             {
                 // After an outage the debt can be larger, and the tap needs answers before it has room to send more.
                 let owed = self.passed.saturating_since(self.ack_states[tap].answered(self.passed));
@@ -516,6 +516,17 @@ mod tests {
         let mut coverage = in_debt(&taps[0]);
         coverage.leaves = [Leave::Paying { until: at(60), most_owed: Micros::from_secs(30) }].into();
         assert_eq!([32, 33].map(|second| coverage.reaches(&taps, at(second))), [true, false]);
+    }
+
+    #[test]
+    fn a_new_shard_stays_at_time_zero_until_it_has_heard_a_tap_that_owes_others() {
+        let taps = [declared(CaptureTime::ZERO, None)];
+        let mut coverage = Coverage::new(vec![AckState::default()], CaptureTime::ZERO);
+        coverage.leaves = [Leave::Paying { until: at(1000), most_owed: Micros::from_secs(30) }].into();
+        coverage.debtors = [true].into();
+        assert_eq!(coverage.reach(&taps), Reach::Open(CaptureTime::ZERO));
+        coverage.receive(0, 1, CaptureTime::ZERO..at(900), &Gaps::default());
+        assert_eq!(coverage.reach(&taps), Reach::Open(at(930)));
     }
 
     /// If it is the last to end, the shard never goes past that line.
