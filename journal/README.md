@@ -269,6 +269,7 @@ These mechanisms are gone too, though entries that still hold speak of them:
 | [Full load with turns](full-load-with-turns.md) | Every run of 0.7.0 on separate machines, and what each led to |
 | [Stragglers](stragglers.md) | The reasons of our own why single nodes and shards fell behind at full load |
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache |
+| [Reading the manual](reading-the-manual.md) | A deployment, an incident and the upgrade from 0.8.0, by the manual alone |
 | [An operator's trial](operator-trial.md) | Alerts, console and reports against real TCP, and thirty healthy minutes |
 | [Accuracy](accuracy-results.md) | Every scenario, beside tshark and tcptrace |
 | [The cost of alerts and look-ups](cost-of-alerts-and-look-ups.md) | `bench` beside builds without each, and their other goals measured again |
