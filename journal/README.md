@@ -192,6 +192,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [The next questions](next-questions.md) | Percentiles, victims, autonomous systems, plain words and the login proxy. |
 | [Routes](routes.md) | Count established connections by their ordered taps in bounded tables, and join a NAT's legs only where counts prove it. |
 | [Digests](digests.md) | A week's report reads merged hours and days. |
+| [What got worse](changes.md) | A rise must pass a bar, and a test that counts bursts and not packets. Groups within links and systems have bounded tables. |
 | [Look-ups](look-ups.md) | Bloom filters, page indexes and a quick printer, each with its cost. |
 | [Retention](retention.md) | Age by counted minutes, and marks that tell expired from missing. |
 | [Shipping](shipping.md) | The cursor, exactly once in ClickHouse, Kafka's client, and pseudonyms. |

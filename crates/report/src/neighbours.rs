@@ -70,9 +70,15 @@ impl FalseLinks {
             let ways = links.get((up, down)).zip(parts_of(up, third, down));
             ways.is_some_and(|(direct, parts)| is_other_way(direct, parts))
         };
+        // Only a doubted link, or one beside a sampled mirror, needs the search for a third tap.
+        let sampled =
+            BTreeSet::from_iter(pairs.iter().filter(|(_, pair)| pair.is_sampled).map(|(key, _)| key.0));
         let mut found = FalseLinks::default();
         for &(key @ (up, down), ref link) in rows {
             let own = pairs.get(&key).copied().unwrap_or_default();
+            if (own.all == 0 || own.is_shown()) && !sampled.contains(&up) {
+                continue;
+            }
             let thirds = pairs.range((up, NameId::MIN)..=(up, NameId::MAX));
             for (&(_, third), &first) in thirds {
                 let Some(&second) = pairs.get(&(third, down)) else { continue };

@@ -4,20 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use crosstap_export::Problem;
-use crosstap_export::summary::{NameId, Scope, Summary};
 
+use super::block::Block;
 use super::chance::{Series, Side};
 use super::figures::{Measure, Subject};
 use super::kinds::Kinds;
 use super::moves::Moves;
-use super::periods::{Periods, times};
+use super::periods::Periods;
+use crate::Query;
 use crate::dead_links::DeadLink;
 use crate::missing::MissingTaps;
-use crate::nats::Nats;
-use crate::neighbours::FalseLinks;
-use crate::surroundings::has_traffic;
-use crate::view::View;
-use crate::{By, Query, ReportKind};
 
 /// What a period's summaries say besides their figures.
 pub struct Period {
@@ -25,12 +21,6 @@ pub struct Period {
     pub dead_links: Vec<DeadLink>,
     pub notes: Vec<String>,
     pub problems: Vec<Problem>,
-}
-
-/// The sums of some minutes in a row.
-pub struct Block {
-    pub minutes: Range<u64>,
-    pub sums: Summary,
 }
 
 pub struct Comparison<'a> {
@@ -63,16 +53,6 @@ pub struct Coverage {
     pub taps: BTreeSet<String>,
 }
 
-impl Coverage {
-    pub fn add_taps(&mut self, summary: &Summary, taps: impl Iterator<Item = NameId>) {
-        for tap in taps.filter_map(|tap| summary.names.get(tap)) {
-            if !self.taps.contains(tap) {
-                self.taps.insert(tap.to_owned());
-            }
-        }
-    }
-}
-
 impl<'a> Comparison<'a> {
     pub fn new(query: &'a Query, kinds: Kinds, periods: &'a Periods) -> Comparison<'a> {
         Comparison {
@@ -91,44 +71,22 @@ impl<'a> Comparison<'a> {
     }
 
     /// Blocks come in order.
-    pub fn add(&mut self, side: Side, Block { minutes, mut sums }: Block, missing: &MissingTaps) {
-        if !has_traffic(&sums) {
-            return;
-        }
+    pub fn add(&mut self, side: Side, Block { minutes, taps, rows, places, precedes_version_6 }: Block) {
         let (coverage, length) = (&mut self.coverage[side as usize], minutes.end - minutes.start);
         coverage.span = if coverage.minutes == 0 { minutes.start } else { coverage.span.start }..minutes.end;
         coverage.minutes += length;
-        let busy = sums.tables.aggregates(Scope::Tap).rows().iter().filter(|(_, row)| row.connections() > 0);
-        coverage.add_taps(&sums, busy.map(|(key, _)| key.0));
-        self.precedes_version_6 |= sums.tables.routes.has_uncounted;
-        let false_links = &FalseLinks::of(&sums);
-        let nats = &Nats::settle(&mut sums);
-        let view = View {
-            summary: &sums,
-            kind: ReportKind::Links,
-            by: By::Link,
-            scope: Scope::Total,
-            query: self.query,
-            missing: &MissingTaps::default(),
-            dead_links: &[],
-            doubted_links: &[],
-            false_links,
-            nats,
-        };
-        let links = self.kinds.links.then(|| view.link_figures()).into_iter().flatten();
-        let places = self.kinds.scopes.iter().flat_map(|&scope| View { scope, ..view }.place_figures());
-        for (subject, figures) in links.chain(places) {
+        coverage.taps.extend(taps);
+        self.precedes_version_6 |= precedes_version_6;
+        for (subject, figures) in rows {
             let new = |(measure, _)| Followed { measure, series: Series::default(), unknown_minutes: [0; 2] };
             let row = self.rows.entry(subject).or_insert_with(|| figures.map(new));
             for (own, (measure, sample)) in row.iter_mut().zip(figures) {
-                match sample.filter(|_| !sums.is_abandoned) {
+                match sample {
                     Some(sample) => own.series.add(measure.law(), (side, &minutes), sample),
                     None => own.unknown_minutes[side as usize] += length,
                 }
             }
         }
-        if let Some(scope) = self.kinds.routes {
-            self.moves.add((side, &minutes), (&sums, &missing.part(times(&minutes))), scope, self.query);
-        }
+        self.moves.add((side, &minutes), places);
     }
 }

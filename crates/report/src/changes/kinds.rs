@@ -5,6 +5,7 @@ use crosstap_export::summary::{RouteScope, Scope, Wanted};
 use crate::load::SMALLEST;
 use crate::{By, Query, ReportError};
 
+#[derive(Clone, Copy)]
 pub struct Kinds {
     pub links: bool,
     pub routes: Option<RouteScope>,
@@ -47,7 +48,7 @@ impl Kinds {
         Ok(Kinds { links, routes, scopes })
     }
 
-    pub fn wanted(&self) -> Wanted {
+    pub fn wanted(self) -> Wanted {
         let scope = match self.scopes {
             [] => Some(Scope::Total),
             [only] => Some(*only),

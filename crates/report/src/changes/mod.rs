@@ -1,6 +1,7 @@
 //! `report changes`: what is worse in one period than in the period before.
 
 mod absences;
+mod block;
 mod chance;
 mod comparison;
 mod figures;
@@ -10,18 +11,22 @@ mod notes;
 mod periods;
 mod ranking;
 
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::pin::pin;
 
 use crosstap_export::Problem;
 use crosstap_export::layout::minute_start;
 use crosstap_export::summary::{Merge, Pauses, SampledShare, Summary};
 use crosstap_sink::{Expired, FileKind, Sink, removal_note, stretches};
 use futures::TryStreamExt;
+use tokio::task::spawn_blocking;
 
+use self::block::Block;
 use self::chance::Side;
-use self::comparison::{Block, Comparison, Period};
+use self::comparison::{Comparison, Period};
 use self::kinds::Kinds;
-use self::periods::Periods;
+use self::periods::{Periods, times};
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::late::LateMinutes;
 use crate::load::{self, Amendments};
@@ -88,35 +93,43 @@ async fn read(
     let mut missing = MissingTaps::within(range.clone());
     missing.written_before = evidence.progress().unwrap_or_default().gaps_before;
     let (mut paused, mut sample, mut problems) = (Pauses::default(), SampledShare::default(), Vec::new());
-    let mut open = None::<Block>;
-    let parts =
-        load::each_part(sink, stretches.clone(), &amendments, wanted, wanted).try_for_each(|mut part| {
+    let (kinds, periods, query) = (comparison.kinds, comparison.periods, comparison.query);
+    let summed = async {
+        let mut parts = pin!(load::each_part(sink, stretches.clone(), &amendments, wanted, wanted));
+        let (mut open, mut boiling) = (None::<(Range<u64>, Summary)>, VecDeque::new());
+        loop {
+            let part = parts.try_next().await?;
+            let next = part.as_ref().map_or(u64::MAX, |part| part.minutes.start);
+            if let Some((minutes, sums)) = open.take_if(|(minutes, _)| minutes.end <= next) {
+                let (missing, query) = (missing.part(times(&minutes)), query.clone());
+                boiling.push_back(spawn_blocking(move || Block::of(minutes, sums, &missing, kinds, &query)));
+            }
+            let left = if part.is_some() { load::MINUTES_AT_ONCE } else { 0 };
+            for block in boiling.drain(..boiling.len().saturating_sub(left)) {
+                let block = block.await.expect("boiling down does not panic");
+                block.into_iter().for_each(|block| comparison.add(side, block));
+            }
+            let Some(mut part) = part else { return Ok(()) };
             for (minute, events) in part.events() {
                 missing.add(minute, events);
                 finder.add(minute, events);
-                comparison.coverage[side as usize]
-                    .add_taps(events, events.tables.health.rows().iter().map(|(key, _)| key.0));
+                let sampled =
+                    events.tables.health.rows().iter().filter_map(|((tap, _), _)| events.names.get(*tap));
+                comparison.coverage[side as usize].taps.extend(sampled.map(String::from));
             }
             paused.merge(&part.sums.tables.pauses);
             sample.merge(&part.sample);
             problems.append(&mut part.sums.problems);
-            if part.minutes.end - part.minutes.start == 1 {
-                part.sums.tables.routes.date(part.minutes.start);
-            }
-            if let Some(block) = open.take_if(|block| block.minutes.end <= part.minutes.start) {
-                comparison.add(side, block, &missing);
+            if part.minutes.end - next == 1 {
+                part.sums.tables.routes.date(next);
             }
             match &mut open {
-                Some(block) => block.sums.merge(&part.sums),
-                None => {
-                    let minutes = comparison.periods.block_around(part.minutes.start, &range);
-                    open = Some(Block { minutes, sums: part.sums })
-                }
+                Some((_, sums)) => sums.merge(&part.sums),
+                None => open = Some((periods.block_around(next, &range), part.sums)),
             }
-            std::future::ready(Ok(()))
-        });
-    let ((), found) = futures::try_join!(parts, inspect_undigested(sink, &stretches))?;
-    open.into_iter().for_each(|block| comparison.add(side, block, &missing));
+        }
+    };
+    let ((), found) = futures::try_join!(summed, inspect_undigested(sink, &stretches))?;
     look_ahead(sink, range.end, &mut missing).await?;
     trace_gaps(sink, &mut missing).await?;
     finder.doubt(found.doubtful);

@@ -39,53 +39,68 @@ pub struct Place {
     unpassed: Passing,
 }
 
-impl Moves {
-    /// Takes a block, whose routes are dated. `missing` are its own missing taps.
-    pub fn add(
-        &mut self,
-        (side, minutes): (Side, &Range<u64>),
-        (sums, missing): (&Summary, &MissingTaps),
-        scope: RouteScope,
-        query: &Query,
-    ) {
+/// One place's connections in one block.
+pub struct PlaceShares {
+    name: Option<String>,
+    connections: u64,
+    /// Those whose route is known, if that is nearly all, and how many of them passed each tap.
+    known: Option<(f64, BTreeMap<Passed, f64>)>,
+}
+
+impl PlaceShares {
+    /// The busiest first.
+    pub fn all(sums: &Summary, missing: &MissingTaps, scope: RouteScope, query: &Query) -> Vec<PlaceShares> {
         let asked = query.group.clone().or(query.asn.map(|asn| format!("AS{asn}")));
-        let mut places = of_summary(sums, scope, missing);
+        let places = of_summary(sums, scope, missing)
+            .into_iter()
+            .map(|place| PlaceShares::of(&place, sums.is_abandoned));
+        let mut places = Vec::from_iter(places.filter(|place| asked.is_none() || asked == place.name));
         places.sort_by_key(|place| std::cmp::Reverse(place.connections));
-        for place in places {
-            let name = match &place.place {
-                Value::Text(name) => Some(name.clone()),
-                Value::Number(asn) => Some(format!("AS{asn}")),
-                _ => None,
-            };
-            if asked.is_some() && asked != name {
-                continue;
+        places
+    }
+
+    fn of(place: &PlaceRoutes, is_abandoned: bool) -> PlaceShares {
+        let name = match &place.place {
+            Value::Text(name) => Some(name.clone()),
+            Value::Number(asn) => Some(format!("AS{asn}")),
+            _ => None,
+        };
+        let doubted = place.unknown.saturating_add(place.folded);
+        let known = place.connections.saturating_sub(doubted);
+        let known = (!is_much(doubted, known) && !is_abandoned).then(|| {
+            let mut passed = BTreeMap::<Passed, f64>::new();
+            for route in &place.routes {
+                let taps = route
+                    .ways
+                    .iter()
+                    .enumerate()
+                    .flat_map(|(at, way)| way.taps.iter().map(move |tap| (at, tap.clone())));
+                taps.for_each(|tap| *passed.entry(tap).or_default() += route.connections as f64);
             }
-            let doubted = place.unknown.saturating_add(place.folded);
-            let known = place.connections.saturating_sub(doubted);
-            let is_known = !is_much(doubted, known) && !sums.is_abandoned;
+            (known as f64, passed)
+        });
+        PlaceShares { name, connections: place.connections, known }
+    }
+}
+
+impl Moves {
+    pub fn add(&mut self, (side, minutes): (Side, &Range<u64>), places: Vec<PlaceShares>) {
+        for PlaceShares { name, connections, known } in places {
             let has_room = side == Side::Before && self.places.len() < MOST_PLACES;
-            let is_followed = is_known && (has_room || self.places.contains_key(&name));
+            let known = known.filter(|_| has_room || self.places.contains_key(&name));
             if side == Side::After {
-                let sum = &mut self.connections[usize::from(!is_followed)];
-                *sum = sum.saturating_add(place.connections);
+                let sum = &mut self.connections[usize::from(known.is_none())];
+                *sum = sum.saturating_add(connections);
             }
-            if is_followed {
-                self.places.entry(name).or_default().add((side, minutes), &place, known as f64);
+            if let Some((known, passed)) = known {
+                self.places.entry(name).or_default().add((side, minutes), known, &passed);
             }
         }
     }
 }
 
 impl Place {
-    fn add(&mut self, block: (Side, &Range<u64>), place: &PlaceRoutes, known: f64) {
-        let mut passed = BTreeMap::<Passed, f64>::new();
-        for route in &place.routes {
-            for (way, own) in route.ways.iter().enumerate() {
-                own.taps.iter().for_each(|tap| {
-                    *passed.entry((way, tap.clone())).or_default() += route.connections as f64
-                });
-            }
-        }
+    fn add(&mut self, block: (Side, &Range<u64>), known: f64, passed: &BTreeMap<Passed, f64>) {
         for tap in passed.keys() {
             if !self.taps.contains_key(tap) {
                 self.taps.insert(tap.clone(), self.unpassed.clone());
