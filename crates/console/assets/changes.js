@@ -52,5 +52,5 @@ export async function changes(asked) {
       ["#After", (row) => html("b", { class: row.ongoing && "bad" }, value("after")(row))],
       ["#From (UTC)", (row) => plain(row.from)],
       ["#To", (row) => (row.ongoing ? "ongoing" : plain(row.to))],
-    ], rows.slice(0, ROWS_LISTED), compared ? "Nothing that could be compared got worse by more than chance explains." : "Unknown. Choose a shorter range, so that the sink has traffic before it."))];
+    ], rows.slice(0, ROWS_LISTED), compared ? "Nothing that could be compared got worse by more than chance explains." : "Unknown. Choose a range that has traffic before it, and check the filters."))];
 }

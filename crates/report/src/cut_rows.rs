@@ -90,6 +90,9 @@ impl View<'_> {
     }
 
     fn system_cut_row(self, (system, group): (u32, NameId), row: &Aggregate, error: [u64; 2]) -> Cells {
+        // A handshake that succeeds late takes back a count that these rows never had.
+        let row = &mut row.clone();
+        row.keep_established();
         let sums = ["packets", "retransmissions"].map(|column| row.traffic.sum(column).unwrap_or(0));
         let error = if self.kind == ReportKind::Rtt { [error[0], 0] } else { error };
         let key = vec![("asn", Value::Number(system.into())), ("group", self.text(group))];

@@ -60,7 +60,11 @@ impl Block {
             minutes,
             taps: busy.filter_map(|((tap, _), _)| view.name(*tap)).map(String::from).collect(),
             rows,
-            places: kinds.routes.map_or(Vec::new(), |scope| PlaceShares::all(&sums, missing, scope, query)),
+            places: kinds
+                .routes
+                .iter()
+                .flat_map(|&scope| PlaceShares::all(&sums, missing, scope, query))
+                .collect(),
             precedes_version_6: sums.tables.routes.has_uncounted,
         })
     }

@@ -144,9 +144,16 @@ pub fn needed_evidence(figures: usize, blocks: u64) -> f64 {
 /// One figure of one row. It takes the blocks before, and then those after, in order.
 #[derive(Clone, Default)]
 pub struct Series {
+    /// What is usual: the period before, without its `incident`, and without a short `episode` that is well founded.
     pub before: Sample,
-    /// `before` without a rise in which it ends. That is the change's own start, and not its usual scatter.
+    /// The same without any `episode`. That is the change's own start, and not the usual scatter.
     calm: Sample,
+    /// The rise in which the period before ends.
+    episode: Option<Box<Rise>>,
+    /// The worst earlier one, if it is short and well founded. What happened once is not usual.
+    incident: Option<Box<Rise>>,
+    /// The end of the latest block.
+    pub until: u64,
     pub after: Sample,
     run: Option<Box<Run>>,
     /// The best founded of the earlier runs.
@@ -175,14 +182,24 @@ pub struct Rise {
     pub evidence: f64,
 }
 
+impl Rise {
+    /// Whether it stands out by itself, among the blocks of one figure.
+    fn is_founded(&self) -> bool {
+        self.evidence >= needed_evidence(1, 60)
+    }
+}
+
 impl Series {
     /// Takes the sample of a block of these `minutes`.
     pub fn add(&mut self, law: Law, (side, minutes): (Side, &Range<u64>), sample: Sample) {
         let sample =
             Sample { bookings: ((minutes.end - minutes.start) * (MINUTE / BOOKING_PERIOD)) as f64, ..sample };
+        if sample.figure.count > 0.0 {
+            self.until = minutes.end;
+        }
         match side {
             _ if sample.figure.count == 0.0 => {}
-            Side::Before => self.add_before(law, &sample),
+            Side::Before => self.add_before(law, minutes.clone(), &sample),
             Side::After => self.add_after(law, minutes.clone(), &sample),
         }
     }
@@ -191,11 +208,34 @@ impl Series {
         self.before.figure.count > 0.0 && self.after.figure.count > 0.0
     }
 
-    fn add_before(&mut self, law: Law, sample: &Sample) {
-        self.before.add(sample);
-        if self.calm.figure.blocks < 2.0 || law.surplus(&self.calm, sample) <= 0.0 {
-            self.calm = self.before;
+    /// The minute in which a rise began, which may lie in the period before.
+    pub fn start_of(&self, rise: &Rise) -> u64 {
+        let own =
+            self.episode.as_ref().filter(|own| own.is_founded() && own.minutes.end == rise.minutes.start);
+        own.map_or(rise.minutes.start, |own| own.minutes.start)
+    }
+
+    fn add_before(&mut self, law: Law, minutes: Range<u64>, sample: &Sample) {
+        let calm = self.calm;
+        let is_unusual = |rise: &Rise| rise.is_founded() && rise.sample.bookings <= calm.bookings;
+        if calm.figure.blocks >= 2.0 && law.surplus(&calm, sample) > 0.0 {
+            let new = || Rise { minutes: minutes.clone(), sample: Sample::default(), evidence: 0.0 }.into();
+            let episode = self.episode.get_or_insert_with(new);
+            episode.sample.add(sample);
+            (episode.minutes.end, episode.evidence) =
+                (minutes.end, law.evidence([&calm; 2], &episode.sample));
+        } else {
+            let mut ended = self.episode.take();
+            let surplus =
+                |rise: &Option<Box<Rise>>| rise.as_ref().map_or(0.0, |own| law.surplus(&calm, &own.sample));
+            if ended.as_deref().is_some_and(is_unusual) && surplus(&ended) > surplus(&self.incident) {
+                std::mem::swap(&mut ended, &mut self.incident);
+            }
+            ended.iter().for_each(|usual| self.calm.add(&usual.sample));
+            self.calm.add(sample);
         }
+        self.before = self.calm;
+        self.episode.iter().filter(|own| !is_unusual(own)).for_each(|own| self.before.add(&own.sample));
     }
 
     fn add_after(&mut self, law: Law, minutes: Range<u64>, sample: &Sample) {
@@ -249,7 +289,13 @@ impl Series {
     }
 
     fn evidence(&self, law: Law, after: &Sample) -> f64 {
-        let (before, calm) = (&self.before, &self.calm);
+        law.evidence([&self.before, &self.calm], after)
+    }
+}
+
+impl Law {
+    /// `calm` gives the scatter of `before`.
+    fn evidence(self, [before, calm]: [&Sample; 2], after: &Sample) -> f64 {
         let rise = after.figure.value() - before.figure.value();
         let of_mean = |terms: fn(&Sample) -> f64| {
             let mut both = *before;
@@ -257,9 +303,14 @@ impl Series {
             let by_terms =
                 both.most_variance().max(after.most_variance()) * (1.0 / terms(before) + 1.0 / terms(after));
             let by_blocks = calm.figure.variance() * (1.0 / before.figure.count + 1.0 / after.figure.count);
-            rise * rise / (2.0 * by_terms.max(by_blocks))
+            // A mean of few terms is not normal. Hoeffding's bound holds for any number.
+            let (least, most) = both.extremes.unwrap_or_default();
+            let scaled = |own: &Sample| {
+                Ratio::share((own.figure.value() - least) / (most - least) * terms(own), terms(own))
+            };
+            (rise * rise / (2.0 * by_terms.max(by_blocks))).min(surprise(scaled(before), scaled(after)))
         };
-        match law {
+        match self {
             Law::Share { .. } => {
                 let burst = calm.figure.dispersion().max(before.burst()).max(after.burst());
                 // A few large bursts hide a wide rise among the packets, but not among the connections.
@@ -279,9 +330,7 @@ impl Series {
             Law::Delay => 0.0,
         }
     }
-}
 
-impl Law {
     /// By how much the sum of `sample` is above the bar, which is the least rise over `usual` that matters.
     fn surplus(self, usual: &Sample, sample: &Sample) -> f64 {
         let usual = usual.figure.value();

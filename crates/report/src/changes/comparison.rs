@@ -75,7 +75,7 @@ impl<'a> Comparison<'a> {
         let (coverage, length) = (&mut self.coverage[side as usize], minutes.end - minutes.start);
         coverage.span = if coverage.minutes == 0 { minutes.start } else { coverage.span.start }..minutes.end;
         coverage.minutes += length;
-        coverage.taps.extend(taps);
+        coverage.taps.extend(taps.iter().cloned());
         self.precedes_version_6 |= precedes_version_6;
         for (subject, figures) in rows {
             let new = |(measure, _)| Followed { measure, series: Series::default(), unknown_minutes: [0; 2] };
@@ -87,6 +87,6 @@ impl<'a> Comparison<'a> {
                 }
             }
         }
-        self.moves.add((side, &minutes), places);
+        self.moves.add((side, &minutes), places, &taps);
     }
 }

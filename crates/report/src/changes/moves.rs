@@ -43,6 +43,8 @@ pub struct Place {
 pub struct PlaceShares {
     name: Option<String>,
     connections: u64,
+    /// Many of them are partial, so they may have passed a tap that saw nothing.
+    is_partial: bool,
     /// Those whose route is known, if that is nearly all, and how many of them passed each tap.
     known: Option<(f64, BTreeMap<Passed, f64>)>,
 }
@@ -79,35 +81,50 @@ impl PlaceShares {
             }
             (known as f64, passed)
         });
-        PlaceShares { name, connections: place.connections, known }
+        let partial = place.routes.iter().map(|route| route.partial).fold(0, u64::saturating_add);
+        let is_partial = is_much(partial, place.connections.saturating_sub(partial));
+        // The total's connections are counted with their prefixes. Those without a place are never known.
+        let connections = if name.is_none() && known.is_some() { 0 } else { place.connections };
+        PlaceShares { name, connections, is_partial, known }
     }
 }
 
 impl Moves {
-    pub fn add(&mut self, (side, minutes): (Side, &Range<u64>), places: Vec<PlaceShares>) {
-        for PlaceShares { name, connections, known } in places {
-            let has_room = side == Side::Before && self.places.len() < MOST_PLACES;
+    /// The `busy` taps saw traffic in the block.
+    pub fn add(&mut self, (side, minutes): (Side, &Range<u64>), places: Vec<PlaceShares>, busy: &[String]) {
+        for PlaceShares { name, connections, is_partial, known } in places {
+            let has_room = side == Side::Before && (name.is_none() || self.places.len() < MOST_PLACES);
             let known = known.filter(|_| has_room || self.places.contains_key(&name));
             if side == Side::After {
                 let sum = &mut self.connections[usize::from(known.is_none())];
                 *sum = sum.saturating_add(connections);
             }
             if let Some((known, passed)) = known {
-                self.places.entry(name).or_default().add((side, minutes), known, &passed);
+                let is_watched = |tap: &String| !is_partial || busy.contains(tap);
+                self.places.entry(name).or_default().add((side, minutes), known, &passed, is_watched);
             }
         }
     }
 }
 
 impl Place {
-    fn add(&mut self, block: (Side, &Range<u64>), known: f64, passed: &BTreeMap<Passed, f64>) {
+    fn add(
+        &mut self,
+        block: (Side, &Range<u64>),
+        known: f64,
+        passed: &BTreeMap<Passed, f64>,
+        is_watched: impl Fn(&String) -> bool,
+    ) {
         for tap in passed.keys() {
             if !self.taps.contains_key(tap) {
                 self.taps.insert(tap.clone(), self.unpassed.clone());
             }
         }
-        let taps =
-            self.taps.iter_mut().map(|(tap, shares)| (passed.get(tap).copied().unwrap_or(0.0), shares));
+        let taps = self
+            .taps
+            .iter_mut()
+            .filter(|(tap, _)| is_watched(&tap.1))
+            .map(|(tap, shares)| (passed.get(tap).copied().unwrap_or(0.0), shares));
         for (passed, shares) in taps.chain([(0.0, &mut self.unpassed)]) {
             for (series, part) in shares.iter_mut().zip([passed, known - passed]) {
                 series.add(Measure::Moved.law(), block, Sample::of_trials((part, known)));

@@ -36,15 +36,19 @@ pub fn notes(comparison: &Comparison, open: Open) -> Vec<String> {
         };
         return lacking.into_iter().map(note).collect();
     }
-    let mut notes = vec![format!(
+    let compared = format!(
         "Compared {after} with {before}, in {} {}.{}",
         open.compared,
         if open.compared == 1 { "row" } else { "rows" },
         match open.by_chance {
             0 => String::new(),
-            count => format!(" Rises that chance or a few connections can explain are passed over: {count}."),
+            count => format!(
+                " Marked rises that chance or a few connections can still explain are passed over: {count}."
+            ),
         }
-    )];
+    );
+    let nothing = "No such row has figures in both periods. So nothing could be compared.";
+    let mut notes = vec![if open.compared > 0 { compared } else { nothing.into() }];
     for ((own, (name, _)), period) in comparison.coverage.iter().zip(names).zip(periods) {
         let all = period.end - period.start;
         notes.extend(

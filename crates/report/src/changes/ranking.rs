@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MINUTE, Micros, SECOND};
 
 use super::absences::Absences;
 use super::chance::{Law, Rise, Series, needed_evidence};
@@ -17,6 +17,7 @@ use crate::dead_links::DeadLink;
 use crate::measures::{count, is_much};
 use crate::table::{MOVE_COLUMNS, ReportTable};
 use crate::text::Value;
+use crate::time::now;
 
 const COLUMNS: [&str; 9] = ["kind", "name", "measure", "before", "after", "from", "to", "ongoing", "excess"];
 /// A row is thin if its loss could rise by so much, and not be listed.
@@ -55,7 +56,9 @@ pub fn table(comparison: &Comparison, periods: [&Period; 2]) -> ReportTable {
                     && Absences::of(&comparison.coverage, periods, rise).may_explain(&series.before, rise)
             };
             match series.rise() {
-                Some(rise) if rise.evidence < needed => open.by_chance += 1,
+                Some(rise) if rise.evidence < needed => {
+                    open.by_chance += usize::from(rise.evidence >= needed_evidence(1, 1))
+                }
                 Some(rise) if is_hidden(rise) => _ = open.hidden.insert(subject.clone()),
                 Some(rise) => changes.push(Change::of(comparison, subject.clone(), *measure, series, rise)),
                 None => {}
@@ -78,6 +81,7 @@ pub fn table(comparison: &Comparison, periods: [&Period; 2]) -> ReportTable {
             _ if row.iter().any(is_unknown) => &mut open.unknown,
             [false, true] => &mut open.new,
             [true, false] => &mut open.gone,
+            _ if has_fallen_silent(comparison, row) => &mut open.gone,
             _ if changes.len() == listed && loss.is_compared() && loss.evidence_for(THIN_RISE) < needed => {
                 &mut open.thin
             }
@@ -102,6 +106,15 @@ pub fn table(comparison: &Comparison, periods: [&Period; 2]) -> ReportTable {
     }
 }
 
+/// Whether a row that nearly always had traffic has had none in the last blocks.
+fn has_fallen_silent(comparison: &Comparison, row: &[Followed; 3]) -> bool {
+    const SILENT_BLOCKS: u64 = 5;
+    let [before, after] = &comparison.coverage;
+    let bookings = (before.minutes * (MINUTE / BOOKING_PERIOD)) as f64;
+    row.iter().any(|own| own.series.before.bookings >= 0.8 * bookings)
+        && row.iter().all(|own| own.series.until + SILENT_BLOCKS * comparison.periods.block <= after.span.end)
+}
+
 impl Change {
     fn of(
         comparison: &Comparison,
@@ -122,7 +135,7 @@ impl Change {
             route: None,
             before: value(before.value()),
             after: value(after.value()),
-            times: times(&rise.minutes),
+            times: times(&(series.start_of(rise)..rise.minutes.end)),
             // The last block may have only just begun.
             is_ongoing: rise.minutes.end + comparison.periods.block >= comparison.coverage[1].span.end,
             excess: excess.round() as i64,
@@ -148,6 +161,8 @@ impl Change {
 /// The links that were dead in the period after. One that had died earlier is listed too, since it is still down.
 fn deaths(comparison: &Comparison, [earlier, later]: [&Period; 2]) -> Vec<Change> {
     let [before, after] = comparison.coverage.each_ref().map(|own| times(&own.span));
+    // A live sink's last minute is not over.
+    let after = if after.contains(&now()) { after.start..now().floor(SECOND) } else { after };
     let seconds = |period: &Period, name: &str, times: &Range<CaptureTime>| {
         let spells = period.dead_links.iter().filter(|dead| dead.name() == name);
         let length = |dead: &DeadLink| {
@@ -177,7 +192,7 @@ fn deaths(comparison: &Comparison, [earlier, later]: [&Period; 2]) -> Vec<Change
 
 /// One row for each move, however many places it took along. `needed` is the evidence that a tap's share needs.
 fn moves(comparison: &Comparison, periods: [&Period; 2], needed: f64, open: &mut Open) -> Vec<Change> {
-    let mut moves = BTreeMap::<[Vec<Passed>; 2], Vec<Change>>::new();
+    let (mut moves, mut of_total) = (BTreeMap::<[Vec<Passed>; 2], Vec<Change>>::new(), None);
     for (name, place) in &comparison.moves.places {
         let (mut taps, mut leading) = (<[Vec<Passed>; 2]>::default(), Vec::new());
         for (passed, shares) in &place.taps {
@@ -195,6 +210,7 @@ fn moves(comparison: &Comparison, periods: [&Period; 2], needed: f64, open: &mut
             }
         }
         match leading.into_iter().min_by_key(|(at, change)| (*at, Reverse(change.excess))) {
+            Some((_, change)) if name.is_none() => of_total = Some((taps, vec![change])),
             Some((_, change)) => moves.entry(taps).or_default().push(change),
             None if taps.iter().all(Vec::is_empty) => {}
             None => _ = open.hidden.insert(Subject::Route(name.clone())),
@@ -206,5 +222,8 @@ fn moves(comparison: &Comparison, periods: [&Period; 2], needed: f64, open: &mut
         let excess = changes.iter().map(|change| change.excess).fold(0, i64::saturating_add);
         Change { route: Some(route), excess, ..changes.swap_remove(0) }
     };
-    moves.into_iter().map(join).collect()
+    // The total shows a move that is spread over prefixes too small to show it themselves.
+    let named = moves.values().flatten().map(|change| change.excess).fold(0, i64::saturating_add);
+    let of_total = of_total.filter(|(_, own)| own[0].excess / 2 > named);
+    moves.into_iter().chain(of_total).map(join).collect()
 }

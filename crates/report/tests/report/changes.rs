@@ -37,7 +37,7 @@ async fn steady_traffic_with_heavy_tails_lists_nothing() {
     for seed in 0..12 {
         let table = ask(&sink_of(Download::book(seed, 40, |_, _| ())).await, SINCE).await;
         assert_eq!(listed(&table), [""; 0], "seed {seed}");
-        assert!(note(&table, "Compared").contains("in 19 rows. Rises that chance"), "{:?}", table.notes);
+        assert!(note(&table, "Compared").contains("in 20 rows."), "{:?}", table.notes);
     }
 }
 
@@ -256,4 +256,33 @@ async fn a_move_is_listed_if_the_taps_of_one_of_its_ways_are_dark_and_noted_if_b
             rows == 0
         );
     }
+}
+
+#[tokio::test]
+async fn one_earlier_incident_hides_no_later_one_and_a_rise_is_dated_before_the_range() {
+    let fixture = sink_of(Download::book(11, 40, |own, rng| match (own.peer, own.minute) {
+        (0, 8..11) => own.lose(0.3, rng),
+        (0, 25..) => own.lose(0.03, rng),
+        (1, 15..) => own.way = 2,
+        (3, 30..) => own.is_seen = false,
+        _ => {}
+    }))
+    .await;
+    let table = ask(&fixture, SINCE).await;
+    assert_eq!(listed(&table)[..2], ["peer0>core0 lost_pct", "192.0.1.0/24 route_pct"]);
+    assert_eq!([3, 5].map(|at| table.rows[1][at].for_table()), ["0.000", "2027-01-15T08:15:00Z"]);
+    assert!(note(&table, "no traffic any more").contains("AS64503"));
+    note(&ask(&fixture, &format!("{SINCE} --asn 7")).await, "nothing could be compared");
+}
+
+#[tokio::test]
+async fn one_slow_connection_that_outlives_the_others_is_no_change() {
+    let mut is_first = true;
+    let fixture = sink_of(Download::book(12, 31, |own, _| {
+        if own.minute == 30 {
+            (own.is_seen, own.is_answered, own.rtt_us) = (std::mem::take(&mut is_first), true, 2_400_000);
+        }
+    }))
+    .await;
+    assert_eq!(listed(&ask(&fixture, SINCE).await), [""; 0]);
 }

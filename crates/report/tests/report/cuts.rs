@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crosstap_export::{AutonomousSystems, Exporter, Labels, PrefixGroups, seal};
-use crosstap_record::{Direction, Record};
+use crosstap_record::{Booking, Direction, Handshake, Opening, Path, Record, TrackerOutput, Traffic};
 use crosstap_report::{ReportKind, latest_traffic, report};
 use crosstap_testkit::{Download, PushWhole, RecordMaker};
 use crosstap_timing::{CaptureTime, MINUTE};
@@ -135,4 +135,20 @@ async fn older_summaries_say_what_they_lack_and_other_cuts_are_refused() {
         let refusal = report(&fixture.sink, kind, &options(line)).await.expect_err(line).to_string();
         assert!(refusal.contains(cause), "{line}: {refusal}");
     }
+}
+
+#[tokio::test]
+async fn a_handshake_that_succeeds_late_counts_with_all_its_packets() {
+    let like = Fixture::empty().records.into_iter().find(|own| own.handshake == Handshake::Complete).unwrap();
+    let record =
+        Record { client: ([10, 1, 0, 1], 4000).into(), server: ([192, 0, 2, 1], 443).into(), ..like };
+    let mut exporter = Download::book(1, 0, |_, _| ());
+    exporter.book(&Booking {
+        counted: Opening::of(&record),
+        replaced: Some(Opening::untimed(Handshake::Unanswered, Path::NoReply)),
+        traffic: [Traffic::of_late_success((3, 2)), Traffic::default()],
+        ..Booking::blank(&record)
+    });
+    let row = &sink_of(exporter).await.report(ReportKind::Loss, &options("--asn 64502 --by group")).await[0];
+    assert_eq!(json!([row["connections"], row["packets"], row["retransmissions"]]), json!([1, 3, 2]));
 }
