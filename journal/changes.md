@@ -35,6 +35,11 @@ taps are one row.
 
 - A link's delay terms were taken for independent. In seed 23 of 40 generated steady hours, a link with a handful of terms
   was listed at 5 to 11 ms. They now count as of the fewest connections that could have given them.
+- Connections were taken for independent in routes. In 18 steady hours, four small prefixes were listed for the 6 to 12 connections
+  that came by one new route. They now count in bursts of eight, and the total shows a move that many small prefixes share.
+- A model that had not written it staged 50 scenarios. A capture that ended read as a move. One slow connection in a sink's last
+  minute passed the normal bound, so Hoeffding's now holds too. One earlier incident hid a later one, and a rise that began before
+  the range was dated at its start. The earlier period's worst episode and its last one are now kept apart.
 - A chance burst two minutes before an incident became its start. Restarting at any block with more evidence than its run then
   cut a true first minute off. A run now restarts only after it has dipped.
 - Blocks made of minutes and those from digests had different ends, so digests changed a note. Both are now aligned.

@@ -17,6 +17,8 @@ use crate::routes::{PlaceRoutes, of_summary};
 use crate::text::Value;
 
 const MOST_PLACES: usize = 5000;
+/// One client opens about so many connections to a server in a row, and they all take its route.
+const BURST: f64 = 8.0;
 
 /// The way out or the way back, and a tap on it.
 pub type Passed = (usize, String);
@@ -127,7 +129,8 @@ impl Place {
             .map(|(tap, shares)| (passed.get(tap).copied().unwrap_or(0.0), shares));
         for (passed, shares) in taps.chain([(0.0, &mut self.unpassed)]) {
             for (series, part) in shares.iter_mut().zip([passed, known - passed]) {
-                series.add(Measure::Moved.law(), block, Sample::of_trials((part, known)));
+                let sample = Sample::of_trials((part, known));
+                series.add(Measure::Moved.law(), block, Sample { squares: sample.squares * BURST, ..sample });
             }
         }
     }
