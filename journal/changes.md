@@ -34,7 +34,8 @@ taps are one row.
 ## What went wrong
 
 - A link's delay terms were taken for independent. In seed 23 of 40 generated steady hours, a link with a handful of terms
-  was listed at 5 to 11 ms. They now count as of the fewest connections that could have given them.
+  was listed at 5 to 11 ms. Counting them as of the fewest connections that could have given them then missed 30 ms on a link
+  with 70 connections a minute. So that holds only where fewer than three cross at once.
 - Connections were taken for independent in routes. In 18 steady hours, four small prefixes were listed for the 6 to 12 connections
   that came by one new route. They now count in bursts of eight, and the total shows a move that many small prefixes share.
 - A model that had not written it staged 50 scenarios. A capture that ended read as a move. One slow connection in a sink's last

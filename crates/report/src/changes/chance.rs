@@ -127,6 +127,13 @@ impl Sample {
         self.extremes.map_or(0.0, |(least, most)| (most - mean) * (mean - least))
     }
 
+    /// Delay that several connections show at once is the link's, so each minute of one is then a trial of its own.
+    fn independent_delays(&self) -> f64 {
+        const SEVERAL: f64 = 3.0;
+        let at_once = self.independent_terms(0.0);
+        if at_once < SEVERAL { at_once } else { self.figure.count / (MINUTE / BOOKING_PERIOD) as f64 }
+    }
+
     /// How many independent terms its mean is worth. Beyond one for each connection that is known to have `begun`, they
     /// may be of few long ones.
     fn independent_terms(&self, begun: f64) -> f64 {
@@ -325,7 +332,7 @@ impl Law {
             Law::RoundTrip => of_mean(|sample| sample.independent_terms(sample.witness.count)),
             // A clock that moves changes no round trip.
             Law::Delay if after.witness.value() - before.witness.value() > rise / 2.0 => {
-                of_mean(|sample| sample.independent_terms(0.0))
+                of_mean(Sample::independent_delays)
             }
             Law::Delay => 0.0,
         }

@@ -222,6 +222,9 @@ fn moves(comparison: &Comparison, periods: [&Period; 2], needed: f64, open: &mut
         let excess = changes.iter().map(|change| change.excess).fold(0, i64::saturating_add);
         Change { route: Some(route), excess, ..changes.swap_remove(0) }
     };
+    if open.hidden.len() > 1 {
+        open.hidden.remove(&Subject::Route(None));
+    }
     // The total shows a move that is spread over prefixes too small to show it themselves.
     let named = moves.values().flatten().map(|change| change.excess).fold(0, i64::saturating_add);
     let of_total = of_total.filter(|(_, own)| own[0].excess / 2 > named);
