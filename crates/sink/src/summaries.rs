@@ -14,7 +14,7 @@ use crosstap_export::summary::{Summary, Wanted, covers};
 use crosstap_export::{FormatError, layout};
 
 const FILES_AT_ONCE: usize = 8;
-/// [`roll_up`] looks back until it has passed this many minutes in a row that need nothing.
+/// [`roll_up_before`] looks back until it has passed this many minutes in a row that need nothing.
 pub const SETTLED_MINUTES: usize = 3;
 
 /// Everything that the sink holds for the minute. Files that make no sense are left out, and named as problems.
@@ -45,14 +45,14 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
     }
 }
 
-/// Brings the roll-ups of the newest minutes up to date, and returns how many it wrote.
+/// Brings every minute's roll-up up to date, and returns how many it wrote.
 ///
 /// Reports are right without it, only slower. A minute that fails does not hold up the others.
 pub async fn roll_up(sink: &Sink) -> Result<usize, SinkError> {
-    roll_up_before(sink, u64::MAX, u64::MAX, |_, _| true).await
+    roll_up_back(sink, u64::MAX, usize::MAX, u64::MAX, |_, _| true).await
 }
 
-/// [`roll_up`] for a writer that has reached the minute before `end`. What a wrong clock once left in later minutes
+/// [`roll_up`] of the newest minutes, for a writer that has reached the minute before `end`. What a wrong clock once left in later minutes
 /// is settled, and would end the search. It leaves those minutes to other writers for which `is_own` does not hold.
 /// The servers of a minute may take `server_bytes` of memory.
 pub async fn roll_up_before(
@@ -61,9 +61,19 @@ pub async fn roll_up_before(
     server_bytes: u64,
     is_own: impl Fn(u64, &Listing) -> bool,
 ) -> Result<usize, SinkError> {
+    roll_up_back(sink, end, SETTLED_MINUTES, server_bytes, is_own).await
+}
+
+async fn roll_up_back(
+    sink: &Sink,
+    end: u64,
+    most_settled: usize,
+    server_bytes: u64,
+    is_own: impl Fn(u64, &Listing) -> bool,
+) -> Result<usize, SinkError> {
     let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..end, crate::WalkOrder::NewestFirst);
     let (mut due, mut settled) = (Vec::new(), 0);
-    while settled < SETTLED_MINUTES
+    while settled < most_settled
         && let Some(minute) = minutes.next().await?
     {
         let listing = Listing::of(sink, minute).await?;

@@ -95,5 +95,15 @@ async fn the_minutes_that_one_writer_leaves_are_found_by_the_next() {
         roll_up_before(&fixture.sink, u64::MAX, u64::MAX, |minute, _| minute % 2 == 0).await.unwrap(),
         3
     );
-    assert_eq!(roll_up(&fixture.sink).await.unwrap(), 3);
+    assert_eq!(roll_up_before(&fixture.sink, u64::MAX, u64::MAX, |_, _| true).await.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn a_finished_sink_is_rolled_up_although_its_last_minutes_have_one_summary_each() {
+    let fixture = Fixture::full().await;
+    let last = minute_of(fixture.records.last().unwrap().last_seen);
+    fixture
+        .publish(&Vec::from_iter((1..9).map(|later| health_file("n1", minute_start(last + later), &[]))))
+        .await;
+    assert_eq!(roll_up(&fixture.sink).await.unwrap(), 6);
 }
