@@ -29,6 +29,7 @@ The machine was shared and its load average over 100, so times are upper bounds.
 | Nodes' resident memory a connection | 672 B | 624 B | the same runs, one each |
 | `report routes` over a week or an hour | | 0.39 to 0.95 s | the `week` example on four cores, two runs of three questions each |
 | The same by prefix | | 0.35 to 0.53 s | |
+| The four requests of the console's view, together, over the week | | 1.3 to 1.7 s | `curl` on the same four cores, three times |
 
 In the lab, with three live nodes and a declared NAT, a /25 began to answer by another peer at 14:51:13. The first row by prefix was that /25, new since 14:51.
 With the NAT undeclared the move is two rows, since translated and untranslated connections then show different taps.

@@ -12,6 +12,8 @@ const RESTS = { unknown: "Unknown, for a gap or a silent side", folded: "Routes 
 const plain = (time) => time.slice(0, 16).replace("T", " ");
 const noRoute = (isDoubted) => (isDoubted ? "Unknown." : "No route was seen in this range and with these filters.");
 const isNew = (row) => row.change === "new";
+// The search for connections knows neither systems nor groups.
+const isUnsearchable = (row) => "asn" in row || "group" in row || chosen().asn || chosen().group;
 const isLegend = (note) => /^(A > leads|A route is unknown|A way |Summaries keep only the leading routes)/.test(note);
 
 // A search takes one tap of each way, so it gets one that the other way lacks.
@@ -35,7 +37,7 @@ function routeTable(rows, place, empty) {
     ["Way out", (row) => RESTS[row.path] ?? way(row.way_out)],
     ["Way back", (row) => (row.path in RESTS ? "" : way(row.way_back))],
     ["Path", (row) => (row.path in RESTS ? "" : row.path.replace("_", " "))],
-    ["#Connections", (row) => (row.path in RESTS ? count(row) : html("a", { href: searchLink(row) }, count(row)))],
+    ["#Connections", (row) => (row.path in RESTS || isUnsearchable(row) ? count(row) : html("a", { href: searchLink(row) }, count(row)))],
     ["#Share", (row) => percent(row.share_pct)],
     ["#Changed (UTC)", when],
   ], rows, empty);

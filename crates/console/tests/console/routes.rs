@@ -68,6 +68,7 @@ async fn a_moved_route_leads_the_first_screen_and_opens_its_connections() {
 
     let page = render(&chromium, &server, "?view=routes&range=15m&site=bergen").await;
     assert!(!page.contains(">symmetric<") && !page.contains("Not applied"), "{page}");
+    assert!(!page.split_once("By autonomous system").unwrap().1.contains("c2s-tap="), "{page}");
     let connections = render(&chromium, &server, &link_with(&page, "address=")).await;
     assert!(connections.contains(">180 connections<"), "{connections}");
 }
