@@ -82,6 +82,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Differential test](differential-test.md) | The fast path shares its rules with the general path, and a test compares them after each packet. |
 | [Dormant connections](dormant-connections.md) | Remember a silent connection compactly, and rewrite it in deltas, against an archive each minute. |
 | [Where a stall stopped](where-a-stall-stopped.md) | Black holes, quick reroutes, taps with one TTL, a middle tap's gap, and receivers behind a NAT. |
+| [The gate against 0.8.0](gate-against-0.8.0.md) | Every run on new captures, what each failing cell came from, and counts under far clocks. |
 | [Who neighbours whom](who-neighbours-whom.md) | The outermost taps give the total, and the report decides which taps are links. |
 | [Dead links](dead-links.md) | Name a link only when transfers to three receivers stop on it together. What handshakes as evidence cost, and what was deleted. |
 | [Fresh captures](fresh-captures.md) | What captures that nothing was tuned to broke, what was fixed, and what still fails. |

@@ -51,9 +51,15 @@ A retry is now *due* at each middle tap that has shown its bytes earlier while t
 At first it counted twice after a timeout, where a held flight makes up for the same retry. The test's sound case found another fault: an early clock at the last tap credited the middle one with a repeat, although that one then showed only the retry.
 Distrusting a mirror at its first miss was not built, since one dropped frame would then cost a long connection all its links' loss.
 
+## A route that flaps
+
+A mirror that pauses changes neither the TTL nor the delay between the taps around it, and no clock's offset is in their sum. So the report lists the direct row if its routers or its delay differ from those of the two links that pass the tap.
+A direction that is booked on those two also tells the direct row of its latest packets that went past the tap, so no connection need stay on the bypass. Its packets are not counted by way, so the three rows have none.
+A longer delay must rise by more than it scatters, since a mirror may pause just while a queue stands. Only scripted downloads were tried: one router fewer or two more, 250 µs less or 2 ms more.
+
 ## What is left
 
 A record cannot ask the others. It names no link if a packet went against the order of the round trip, but with jitter of 4 ms up to 34 of those 400 name the outer two taps. The loss does lie between those.
 A short connection whose only loss a sampled mirror has hidden can name the link before that mirror, as 3 to 24 of 400 do. That is the limit of any mirror that drops packets.
-A route that flaps round the middle tap passes for a sampled mirror, so its bypass is not listed. A mirror that pauses gives the same headers.
+A route that flaps round the middle tap with the same TTL and delay passes for a sampled mirror, so its bypass is not listed. A mirror that pauses gives the same headers.
 Naming the outer taps for every single loss would end the false names, but sound mirrors would lose most of their answers.

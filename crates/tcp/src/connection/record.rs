@@ -227,7 +227,8 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         copies = copies.saturating_add_signed(surplus.packets);
         copied_bytes = copied_bytes.saturating_add_signed(surplus.bytes);
         counters.take_back_repeats(surplus.repeats, surplus.bytes);
-    } else if let Some(layers) = sender.layers(peer) {
+    }
+    if let Some(layers) = sender.layers(peer) {
         copies = copies.min(sender.sightings - sender.sightings.div_ceil(layers));
         copied_bytes = copied_bytes.min(sender.sighted_bytes - sender.sighted_bytes.div_ceil(layers));
     }

@@ -204,6 +204,14 @@ fn sprayed_layers_whose_first_keeps_the_order_have_all_their_counts() {
     }
 }
 
+/// The ledger takes one ACK for the copy of an unlisted packet.
+#[test]
+fn no_ledger_counts_fewer_packets_than_a_layer_has_shown() {
+    for stack in Stack::ALL {
+        assert_eq!(is_wrong(Scene::Layers, 15_048, stack, true), Some(false), "{stack:?}");
+    }
+}
+
 #[test]
 fn dsacks_report_the_repeats_of_both_branches_of_a_layer() {
     let [upload, ..] = Upload::all(&[]);
