@@ -46,7 +46,16 @@ taps are one row.
 - Blocks made of minutes and those from digests had different ends, so digests changed a note. Both are now aligned.
 - An idle backup link passed for a new tap, which hid a move onto it. A tap is now known from the leader's samples too.
 - The first version took 14 to 17 CPU-s for an hour of 140 taps, nearly all on one thread. `FalseLinks` searched a third tap for each of
-  20,000 pairs in each block, though only doubted ones need it. With that mended and blocks on several threads, it takes 3.4.
+  20,000 pairs in each block, though only doubted ones need it. With that mended and blocks on several threads, it took 3.4.
+
+## Results
+
+The week of `examples/week.rs` was timed on four cores of a machine with a load of 60, three times each. A week took 1.6 to
+2.1 s and 2.9 CPU-s. An hour, which reads 100 minutes one by one, took 2.0 to 2.5 s and 5.3 CPU-s. The rise from 3.4 came with
+the total's routes: to get two tables of routes, it decodes all four. That sink has no groups or systems.
+
+With all mends, 15 generated steady hours listed nothing, in three ranges each. They include the seeds that had failed, so they
+are no fresh sample. An hour of real TCP with steady loss listed nothing in the first version, which had no routes.
 
 ## Groups within links and systems
 
