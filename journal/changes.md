@@ -54,7 +54,7 @@ The week of `examples/week.rs` was timed on four cores of a machine with a load 
 2.1 s and 2.9 CPU-s. An hour, which reads 100 minutes one by one, took 2.0 to 2.5 s and 5.3 CPU-s. The rise from 3.4 came with
 the total's routes: to get two tables of routes, it decodes all four. That sink has no groups or systems.
 
-With all mends, 15 generated steady hours listed nothing, in three ranges each. They include the seeds that had failed, so they
+With all mends, 16 generated steady hours listed nothing, in three ranges each. They include the seeds that had failed, so they
 are no fresh sample. An hour of real TCP with steady loss listed nothing in the first version, which had no routes.
 
 ## Groups within links and systems
