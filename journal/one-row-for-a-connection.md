@@ -82,5 +82,5 @@ record. Seed 103's 2,252 misses were about:
 | 570 | The run begins during a back-off, so each try looks like a lone SYN | left |
 
 The last kind would need every lone SYN of a run's first 136 s remembered. `verify` counts it apart from its limit of 0.1%. That exception
-was added after the miss, so the percentage that it prints still includes them. [The manual](../docs/accuracy.md#counting-connections) has
+was added after the miss, so the percentage that it prints still includes them. [The manual](../docs/accuracy.md#rare-misreadings) has
 both figures, on seeds that nobody had looked at.
