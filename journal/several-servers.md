@@ -47,3 +47,15 @@ All on chdb 26.12, since neither Debian (18.16) nor conda-forge has a recent ser
 - The new tests failed when the merge, the comparison of sinks, the check of the place, the choice of a file's server or the cursor's suffix was taken out, one at a time.
 
 The new table is often started with `--from`, and a search of its older range then looked empty with no word. Statements now carry that start, and searches note it.
+
+## What each server kept for itself
+
+An independent tester, a model, found that a late gap, `--from` and `--keep` held only on the servers that had heard of them.
+
+| What | Now |
+|---|---|
+| Late gaps | A search reads those of all servers first, and marks every row with them |
+| `--from` | The earliest of all cursors holds. It is registered before any server is asked, so a single target that is away gains too |
+| Retention | A new table is created with the deleting rules of the others. Rules that move rows are not copied, since they name disks |
+
+It also found that `records` dropped its verdict once `--limit` was reached, although a joined row may lack a piece. A sink's search then skipped its look for missing files too.

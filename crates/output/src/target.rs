@@ -42,6 +42,8 @@ pub struct Needs {
     pub is_registered: bool,
     /// A table's retention. Without it, that stays as it is.
     pub keep: Option<Duration>,
+    /// The rules with which a table is created.
+    pub first_rules: crate::clickhouse::TtlRules,
 }
 
 /// Encodes records as one batch. A batch has at least one record, and all are of one file and one UTC day.

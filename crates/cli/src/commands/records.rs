@@ -10,8 +10,11 @@ use crosstap_connections::ShardFinder;
 use crosstap_export::{Labels, Problem};
 use crosstap_output::{TableSearch, Tables};
 use crosstap_record::Record;
-use crosstap_report::{JoinLimits, RecordFilter, RecordStore, find_connections, find_records, pause_notes};
+use crosstap_report::{
+    JoinLimits, RecordFilter, RecordStore, TimeRange, find_connections, find_records, pause_notes,
+};
 use crosstap_sink::{Sink, WalkOrder};
+use crosstap_timing::{MICROSECOND, Micros};
 use futures::{StreamExt, TryStreamExt};
 use ipnet::IpNet;
 
@@ -107,11 +110,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .await?
     };
     let printed = rows.finish()?;
-    if printed < limit {
-        verdict.note.iter().for_each(|note| eprintln!("crosstap: {note}"));
-        problems.extend(verdict.problem);
-    }
-    let mut notes = Vec::new();
+    problems.extend(verdict.problem);
+    let mut notes = Vec::from_iter(verdict.note);
     match &place {
         Searched::Sink(sink) => {
             notes.extend(args.filter.expiry_note(sink).await?);
@@ -151,17 +151,23 @@ async fn each_record(
     mut each: impl FnMut(&Record, &Labels) -> ControlFlow<()>,
 ) -> anyhow::Result<Vec<Problem>> {
     let mut search = match place {
-        Searched::Sink(sink) => find_records(sink, filter, WalkOrder::OldestFirst)?.boxed(),
+        Searched::Sink(sink) => find_records(sink, filter.clone(), WalkOrder::OldestFirst)?.boxed(),
         Searched::Table(table) => {
-            table.find(filter, WalkOrder::OldestFirst, (limit < usize::MAX).then_some(limit))
+            table.find(filter.clone(), WalkOrder::OldestFirst, (limit < usize::MAX).then_some(limit))
         }
     };
     let mut problems = Vec::new();
     while let Some(found) = search.try_next().await? {
         problems.extend(found.problems);
-        if found.records.iter().try_for_each(|record| each(record, &found.labels)).is_break() {
-            break;
+        let Some(last) = found.records.iter().find(|record| each(record, &found.labels).is_break()) else {
+            continue;
+        };
+        // A file that is missing up to here could have had rows that come first.
+        if let Searched::Sink(sink) = place {
+            let (asked, end) = (filter.last_seen(Micros::MAX), last.last_seen + MICROSECOND);
+            problems.extend(sink.missing(TimeRange { to: Some(end), ..asked }).await?);
         }
+        break;
     }
     Ok(problems)
 }

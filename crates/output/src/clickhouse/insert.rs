@@ -335,20 +335,23 @@ impl Target for Inserter {
 
 /// Creates the tables that a spread's servers lack, once all have answered and none objects. So a wrong list changes nothing.
 /// If none that answers lacks its table, it waits for no other.
-pub async fn prepare_servers(tables: &[&TableAddress], needs: &Needs) -> Result<(), DeliveryFailure> {
-    let has_table = async |table: &&TableAddress| {
+///
+/// A new table gets the retention of the others. That is returned, for a server that is away and comes back empty.
+pub async fn prepare_servers(tables: &[&TableAddress], needs: &Needs) -> Result<TtlRules, DeliveryFailure> {
+    let read_rules = async |table: &&TableAddress| {
         let client = table.client().map_err(DeliveryFailure::Lasting)?;
         let look = async {
             let found = Definition::read(&Profile::read(&client).await?.for_shipping(&client), table).await?;
             found.iter().try_for_each(|found| found.check_addresses(&needs.addresses, CURE))?;
-            Ok(found.is_some())
+            Ok(found.map(|found| found.ttl.retention()))
         };
         ask_within(ROLL_CALL_TIME, table, look).await
     };
-    let (mut lacking, mut silent) = (Vec::new(), Vec::new());
-    for (table, answer) in tables.iter().zip(futures::future::join_all(tables.iter().map(has_table)).await) {
+    let (mut lacking, mut silent, mut held) = (Vec::new(), Vec::new(), Vec::new());
+    for (table, answer) in tables.iter().zip(futures::future::join_all(tables.iter().map(read_rules)).await) {
         match answer {
-            Ok(has_table) => lacking.extend((!has_table).then_some(table)),
+            Ok(Some(rules)) => held.push(needs.keep.map(|keep| rules.keeping(keep)).unwrap_or(rules)),
+            Ok(None) => lacking.push(table),
             Err(failure @ DeliveryFailure::Passing(_)) => silent.push(failure),
             Err(refusal) => return Err(refusal),
         }
@@ -356,11 +359,24 @@ pub async fn prepare_servers(tables: &[&TableAddress], needs: &Needs) -> Result<
     if !silent.is_empty() && (!lacking.is_empty() || silent.len() == tables.len()) {
         return Err(silent.swap_remove(0));
     }
+    held.dedup();
+    if held.len() > 1 {
+        let rules = Vec::from_iter(held.drain(..).map(|rules| format!("'{}'", rules.in_sql()))).join(", ");
+        let problem = format!(
+            "the servers' tables have different TTL rules: {rules}. Make them the same, as --keep does for the age"
+        );
+        if !lacking.is_empty() {
+            return Err(DeliveryFailure::Lasting(anyhow!(problem)));
+        }
+        tracing::warn!("{problem}");
+    }
+    let needs =
+        Needs { first_rules: held.pop().unwrap_or_default(), addresses: needs.addresses.clone(), ..*needs };
     // In turn, so that a server with two names in the list gets the first of its places.
     for table in lacking {
-        Inserter::connect(table, needs).await?;
+        Inserter::connect(table, &needs).await?;
     }
-    Ok(())
+    Ok(needs.first_rules)
 }
 
 async fn ask<T>(

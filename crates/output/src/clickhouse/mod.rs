@@ -31,6 +31,7 @@ pub use place::Place;
 pub use presence::times_of;
 pub use progress::{BlockList, ServerTime, Statement};
 pub use spread_search::TableSearch;
+pub use ttl::TtlRules;
 pub use verdict::{doubling, gone_note};
 
 /// Less than the time for which a server keeps an idle connection.

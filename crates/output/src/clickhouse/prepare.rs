@@ -32,7 +32,7 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
             if database.fetch_one::<u64>().await? == 0 {
                 run(&format!("CREATE DATABASE IF NOT EXISTS `{}`", table.database)).await?;
             }
-            run(&schema::create_table(&name, &needs.addresses, table.place)).await?;
+            run(&schema::create_table(&name, &needs.addresses, table.place, &needs.first_rules)).await?;
         }
     }
     // Another shipper may have been first to create or update it.

@@ -3,6 +3,7 @@
 use crosstap_export::columns::{COLUMNS, ColumnKind, RecordColumn};
 
 use super::Place;
+use super::ttl::TtlRules;
 
 /// 4 or 6. Addresses are stored as IPv6, so only this tells IPv4 from a mapped address in an IPv6 packet.
 pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
@@ -56,16 +57,16 @@ fn definitions(addresses: &str) -> impl Iterator<Item = (&'static str, String)> 
 /// compact, in one file, until merges have made them few. Wide ones are smaller, and faster to scan.
 ///
 /// The server syncs an insert before it answers, because the cursor then moves on for good.
-pub fn create_table(table: &str, addresses: &str, place: Place) -> String {
+pub fn create_table(table: &str, addresses: &str, place: Place, rules: &TtlRules) -> String {
     let columns = definitions(addresses).map(|(_, definition)| definition).chain(place.column());
     let columns = String::from_iter(columns.map(|definition| format!("    {definition},\n")));
-    let ((window, tokens), blocks) = (TOKEN_WINDOW, blocks_projection());
+    let ((window, tokens), blocks, ttl) = (TOKEN_WINDOW, blocks_projection(), rules.clause());
     format!(
         "CREATE TABLE IF NOT EXISTS {table} (
 {columns}    INDEX {BY_ISN},
     PROJECTION by_server (SELECT _part_offset ORDER BY server_ip),
     PROJECTION {blocks}
-) ENGINE = MergeTree PARTITION BY {DAY} ORDER BY (client_ip, last_seen)
+) ENGINE = MergeTree PARTITION BY {DAY} ORDER BY (client_ip, last_seen){ttl}
 SETTINGS index_granularity = 1024, min_compress_block_size = 16384, min_rows_for_wide_part = 32000000,
     ttl_only_drop_parts = 1, materialize_ttl_recalculate_only = 1, {window} = {tokens},
     fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1"

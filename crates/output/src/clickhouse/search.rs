@@ -45,9 +45,17 @@ impl ServerSearch {
             .await
     }
 
+    /// Those of this server's late gaps that can mark a record which passes the filter.
+    pub async fn late_gaps(&self, filter: &RecordFilter) -> Result<LateGaps, SinkError> {
+        let time = filter.last_seen(Micros::MAX);
+        let late = async { late_gaps::read(&self.exact_client().await?, &self.table, time).await };
+        late.await.map_err(|error| self.failure(explain(error)))
+    }
+
+    /// The records have the marks of the `late` gaps.
     pub fn select(
         &self,
-        filter: RecordFilter,
+        (filter, late): (RecordFilter, LateGaps),
         order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
@@ -67,8 +75,9 @@ impl ServerSearch {
                 Ok(found)
             })
         };
-        let asked =
-            async move { self.ask(&filter, order, limit).await.map(|(answer, late)| (answer, late, filter)) };
+        let asked = async move {
+            self.ask((&filter, &late), order, limit).await.map(|answer| (answer, late, filter))
+        };
         let found = asked.map_ok(read).map_err(explain).try_flatten_stream();
         found.map(move |found| found.map_err(|problem| self.failure(problem))).boxed()
     }
@@ -114,10 +123,10 @@ impl ServerSearch {
 
     async fn ask(
         &self,
-        filter: &RecordFilter,
+        (filter, late): (&RecordFilter, &LateGaps),
         order: Option<WalkOrder>,
         limit: Option<usize>,
-    ) -> clickhouse::error::Result<(BytesCursor, LateGaps)> {
+    ) -> clickhouse::error::Result<BytesCursor> {
         let profile = Profile::read(&self.client).await?;
         let client = profile.for_searching(&self.client);
         let definition = Definition::read(&client, &self.table).await?;
@@ -136,12 +145,11 @@ impl ServerSearch {
                 server_rows = None;
             }
         }
-        let late = late_gaps::read(&client, &self.table, filter.last_seen(Micros::MAX)).await?;
         // The server cannot count the rows that pass once they are marked.
         let limit =
             limit.filter(|_| late.0.is_empty() || !(filter.partial || filter.partial_scope.is_some()));
-        let sql = query::select(searched, (filter, &late), server_rows.as_deref(), order, limit);
-        Ok((client.query_raw(&sql).fetch_bytes("RowBinary")?, late))
+        let sql = query::select(searched, (filter, late), server_rows.as_deref(), order, limit);
+        client.query_raw(&sql).fetch_bytes("RowBinary")
     }
 
     pub async fn verdict(&self, filter: &RecordFilter, is_joined: bool) -> Result<ServerVerdict, SinkError> {
@@ -154,13 +162,19 @@ impl ServerSearch {
         verdict.await.map_err(|error| self.failure(explain(error)))
     }
 
-    pub fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
+    pub fn search(
+        &self,
+        filter: RecordFilter,
+        late: LateGaps,
+    ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         if filter.client_isns.len() <= MOST_ISNS {
-            return self.select(filter, None, None);
+            return self.select((filter, late), None, None);
         }
         let (all, others) = (filter.client_isns, RecordFilter { client_isns: Vec::new(), ..filter });
         let parts =
             all.chunks(MOST_ISNS).map(|isns| RecordFilter { client_isns: isns.into(), ..others.clone() });
-        stream::iter(Vec::from_iter(parts)).flat_map(|part| self.select(part, None, None)).boxed()
+        stream::iter(Vec::from_iter(parts))
+            .flat_map(move |part| self.select((part, late.clone()), None, None))
+            .boxed()
     }
 }

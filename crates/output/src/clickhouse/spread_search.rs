@@ -1,8 +1,9 @@
 //! Searches a table on all of its servers. The search fails if any of them does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use crosstap_export::late_gaps::{self, LateGaps};
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange, Verdict, relabel};
@@ -10,7 +11,7 @@ use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::future::{self, BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
 use super::search::ServerSearch;
 use super::{Tables, query, verdict};
@@ -36,13 +37,26 @@ impl TableSearch {
     /// they come in no order, since a server would have to sort the whole table before its first row.
     pub fn find(&self, filter: RecordFilter, order: WalkOrder, limit: Option<usize>) -> Answer<'_> {
         let is_few = limit.is_some() || query::names_an_address(&filter);
-        let answers =
-            self.servers.iter().map(|server| server.select(filter.clone(), is_few.then_some(order), limit));
-        if is_few && self.servers.len() > 1 {
-            self.merge(answers.map(Head::new).collect(), order)
-        } else {
-            stream::select_all(answers).boxed()
-        }
+        let answer = async move {
+            let asked = (filter.clone(), self.late_gaps(&filter).await?);
+            let answers = self
+                .servers
+                .iter()
+                .map(|server| server.select(asked.clone(), is_few.then_some(order), limit));
+            Ok(if is_few && self.servers.len() > 1 {
+                self.merge(answers.map(Head::new).collect(), order)
+            } else {
+                stream::select_all(answers).boxed()
+            })
+        };
+        answer.try_flatten_stream().boxed()
+    }
+
+    /// A gap that any server has marks the rows of all, since another may have been away when it was found.
+    async fn late_gaps(&self, filter: &RecordFilter) -> Result<LateGaps, SinkError> {
+        let held = try_join_all(self.servers.iter().map(|server| server.late_gaps(filter))).await?;
+        let gaps = held.into_iter().flat_map(|late| late.0).map(|gap| (late_gaps::line(&gap), gap));
+        Ok(LateGaps(BTreeMap::from_iter(gaps).into_values().collect()))
     }
 
     /// A file of the `sink` with records of `time` that has not been shipped: the newest for the first server that lacks one.
@@ -87,7 +101,13 @@ impl RecordStore for TableSearch {
     }
 
     fn search(&self, filter: RecordFilter) -> Answer<'_> {
-        stream::select_all(self.servers.iter().map(|server| server.search(filter.clone()))).boxed()
+        let answer = async move {
+            let late = self.late_gaps(&filter).await?;
+            Ok(stream::select_all(
+                self.servers.iter().map(|server| server.search(filter.clone(), late.clone())),
+            ))
+        };
+        answer.try_flatten_stream().boxed()
     }
 
     /// Only its verdict shows that.

@@ -37,6 +37,16 @@ impl TtlRules {
         TtlRules(rules)
     }
 
+    /// Only those that remove rows. The others can name what another server lacks, such as a disk.
+    pub fn retention(&self) -> TtlRules {
+        TtlRules(self.removing().cloned().collect())
+    }
+
+    /// Their part of a table's definition.
+    pub fn clause(&self) -> String {
+        if self.0.is_empty() { String::new() } else { format!(" TTL {}", self.in_sql()) }
+    }
+
     pub fn in_sql(&self) -> String {
         self.0.join(", ")
     }

@@ -46,7 +46,7 @@ pub use stock::Cure;
 use stock::Stock;
 pub use team::Team;
 
-use crate::clickhouse::Inserter;
+use crate::clickhouse::{Inserter, TtlRules};
 use crate::ipfix::Ipfix;
 use crate::kafka::Kafka;
 use crate::lines::StandardOutput;
@@ -118,15 +118,16 @@ impl Shipper {
     }
 
     /// Delivers the sink's files. The shipper registers only once the target has answered, so that a
-    /// mistyped address holds up no retention.
-    async fn run(&self) -> anyhow::Result<()> {
+    /// mistyped address holds up no retention. It ships `from` that minute, and creates a table with the `first_rules`.
+    async fn run(&self, from: Option<u64>, first_rules: &TtlRules) -> anyhow::Result<()> {
         let (cursor, sink) = (&self.cursor, self.cursor.sink());
         let standing = self.insist_on(sink, async || cursor.standing().await).await?;
-        let registration = self.registration(&standing)?;
+        let registration = self.registration(&standing, from)?;
         let needs = Needs {
             addresses: registration.addresses.clone(),
             is_registered: matches!(standing, Standing::Registered(_)),
             keep: self.options.keep,
+            first_rules: first_rules.clone(),
         };
         // Receipts must be for records that this very target has.
         let register_for = async |id: &str, is_empty: bool| {

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use crosstap_export::layout::minute_of;
 use crosstap_sink::{Registration, ShipperCursor, Standing};
 use tokio::time::{Instant, sleep};
 
@@ -18,9 +17,12 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl Shipper {
     /// Refuses to go on with other pseudonyms, or none: a forgotten option would give away addresses.
-    pub(super) fn registration(&self, standing: &Standing) -> anyhow::Result<Registration> {
+    pub(super) fn registration(
+        &self,
+        standing: &Standing,
+        from: Option<u64>,
+    ) -> anyhow::Result<Registration> {
         let addresses = pseudonyms::word_for(self.options.selection.pseudonyms.as_ref());
-        let from = self.options.from.map(minute_of);
         let everything = Registration { from_minute: 0, addresses };
         let from_minute = match (standing, &self.destination) {
             (Standing::New, _) => from.unwrap_or(0),

@@ -89,7 +89,7 @@ impl Rig {
         };
         let destination = Destination::all_in("clickhouse://unused")?.remove(0);
         let shipper = Shipper::new(&self.sink.pinned().await?, destination, options, Default::default())?;
-        let registration = shipper.registration(&shipper.cursor.standing().await?)?;
+        let registration = shipper.registration(&shipper.cursor.standing().await?, Some(START))?;
         Ok((shipper, registration))
     }
 

@@ -65,12 +65,10 @@ pub async fn find_connections(
         if output.offer(connections, store)?.is_break()
             || output.legs.is_full() && output.join_legs(&mut reading).await?.is_break()
         {
-            return Ok(reading.into_problems());
+            return Ok(reading.finish().await?);
         }
     }
-    if output.join_legs(&mut reading).await?.is_break() {
-        return Ok(reading.into_problems());
-    }
+    _ = output.join_legs(&mut reading).await?;
     Ok(reading.finish().await?)
 }
 

@@ -1,6 +1,6 @@
 //! A table that is spread over several ClickHouse servers.
 
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{DAY, MILLISECOND, SECOND};
 use serde_json::Value;
 
 use super::late_gaps::find_gap;
@@ -60,6 +60,8 @@ fn searches_of_all_servers_give_the_sinks_answers() {
     assert!(servers.iter().all(|server| rows(server) > 0));
     find_gap(&source);
     succeed(&mut source.ship(&format!("--to {table} --once")));
+    // As if this server had been away since before the gap was found.
+    servers[1].sql("ALTER TABLE flows.crosstap_progress DELETE WHERE records LIKE '% gaps %' SETTINGS mutations_sync = 1");
     assert_eq!(look_up(&table, "--joined").len() + 7, source.lines().len());
     for options in ["", "--joined", "--partial", "--address 0.0.0.0/0"] {
         assert_same_lines(&look_up(&table, options), &look_up(source.sink(), options), options);
@@ -84,7 +86,7 @@ fn a_server_that_is_away_holds_up_no_other_and_no_search_passes_for_whole() {
     let (table, away) = (table(&servers), servers[1].address().to_string());
     let (mut source, before) = (shipped(&table), rows(&servers[0]));
     let searches_fail = |text: &str| {
-        for options in ["", "--joined"] {
+        for options in ["", "--joined", "--limit 1", "--joined --limit 1"] {
             let said = fail_with(&mut crosstap(&format!("records {table} {options}")), text);
             assert!(said.contains(&away), "{said}");
         }
@@ -143,4 +145,56 @@ fn another_list_of_servers_is_refused_and_changes_nothing() {
     let grown = table([&a, &b, &c]);
     succeed(&mut source.ship(&format!("--to {grown} --once")));
     assert_same_lines(&look_up(&grown, ""), &source.lines(), "the tables");
+}
+
+#[test]
+fn a_sink_that_lacks_a_file_fails_a_search_that_reaches_its_limit() {
+    let mut source = Source::new();
+    let lost = source.add("lost", 10);
+    add_files(&mut source, "a");
+    let searches = ["--limit 1", "--joined --limit 1"];
+    searches.iter().for_each(|options| assert_eq!(look_up(source.sink(), options).len(), 1));
+    std::fs::remove_file(lost).unwrap();
+    for options in searches {
+        fail_with(crosstap(&format!("records {options}")).arg(source.sink()), "missing");
+    }
+}
+
+#[test]
+fn a_start_that_is_moved_back_holds_for_a_server_that_is_away() {
+    let Some(mut servers) = start::<2>() else { return };
+    let (table, mut source) = (table(&servers), Source::new());
+    add_files(&mut source, "a");
+    let all = source.lines();
+    succeed(&mut source.ship(&format!("--to {table} --once --from 2026-01-03T00:00:00Z")));
+    servers[1].kill();
+    let mut shipper = Job::start(&mut source.ship(&format!("--to {table} --from 2026-01-01T00:00:00Z")));
+    wait_for("the other server's rows", || (rows(&servers[0]) > 0).then_some(()));
+    shipper.process.kill().unwrap();
+    source.expire_before(START + DAY);
+    servers[1].restart();
+    succeed(&mut source.ship(&format!("--to {table} --once")));
+    assert_same_lines(&look_up(&table, ""), &all, "the tables");
+}
+
+#[test]
+fn a_new_server_gets_the_start_and_the_retention_of_the_others() {
+    let Some([a, b, c]) = start() else { return };
+    let mut source = Source::new();
+    add_files(&mut source, "a");
+    let ship = |second, options: &str| source.ship(&format!("--to {} {options}", table([&a, second])));
+    let has_ttl = |server: &ClickHouse| {
+        server.sql("SHOW CREATE TABLE flows.records").contains("TTL last_seen + toIntervalSecond(316224000)")
+    };
+    succeed(&mut ship(&b, "--once --from 2026-01-03T00:00:00Z --keep 3660d"));
+    succeed(&mut ship(&c, "--once"));
+    assert!(has_ttl(&c));
+    assert_eq!(rows(&c), 0);
+    b.sql("DROP DATABASE flows SYNC");
+    succeed(&mut ship(&b, "--refill"));
+    assert!(has_ttl(&b));
+
+    b.sql("ALTER TABLE flows.records REMOVE TTL");
+    let said = ship(&b, "--once").output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("different TTL rules"));
 }
