@@ -234,3 +234,11 @@ Release builds, with two of these clusters on four cores of a shared machine. Ea
 
 The fourth is a fault of counting late, with default settings, on 32da3c22 too. Twenty connections that had begun earlier showed one direction at each of two taps, and the packet that tied them was cut off for 19 s.
 They gave 40 partial rows. That is [mended](#two-records-that-have-both-left).
+
+## Who is blamed for narrow links
+
+Routes made the summaries larger, and with that seed 0 of `recover none --headroom 0.65` marked 263 records. One tap was 7 s behind with a single batch unsent, while some shards' commits were 8 s behind even that tap.
+The rule took the cluster for short only once *all* shards trailed the slowest tap by a batch and 5 s. Now one shard that trails it by more than a commit's interval is enough: to go on without the tap cannot help that shard.
+
+Before, seeds 0 and 4 of the first 12 blamed a tap. Now none of those does, and 14 and 17 of the next 12 do. So the rate may hardly have changed.
+In those two a tap takes 7 s for the overload's first batch, while the commits are still up to date. From the heartbeats and the commits, that looks like the tap's own link. It is a known issue.

@@ -38,6 +38,7 @@ pub(crate) struct Moment<'a> {
     pub now: SteadyTime,
     /// By the clock that deadlines go by, if that is known.
     pub wall: Option<WallTime>,
+    pub commit_interval: Micros,
 }
 
 impl Leaves {
@@ -64,7 +65,7 @@ impl Leaves {
         self.behind.binary_search_by_key(&tap, |&(tap, _)| tap).is_ok()
     }
 
-    /// If most taps cannot get their slices through, or the commits trail even the slowest, it is the nodes or the network that are
+    /// If most taps cannot get their slices through, or a shard's commits trail even the slowest, it is the nodes or the network that are
     /// short. To go on without a tap would then mark records, and leave as much to carry. So the lag of a tap that has a backlog is not
     /// its own, also while it makes that up.
     fn note_shared_lags(
@@ -73,15 +74,15 @@ impl Leaves {
         taps: &[Awaited],
         mut lost: impl FnMut(CaptureTime) -> Micros,
     ) {
-        let Moment { cluster, lags, now, .. } = moment;
+        let Moment { cluster, lags, now, commit_interval, .. } = moment;
         let unsent = |tap: &Awaited| {
             lags.of(tap.id.into()).last_heartbeat().map_or(Micros::ZERO, |beat| beat.buffer.unsent)
         };
         let is_heard = |tap: &Awaited| lags.silence(tap.id.into(), now) <= PATIENCE;
         let queued = taps.iter().filter(|tap| unsent(tap) > cluster.layout.step && is_heard(tap)).count();
         let slowest = taps.iter().map(|tap| tap.reach).min().unwrap_or(CaptureTime::ZERO);
-        let is_short =
-            2 * queued > taps.len() || slowest > cluster.highest_position() + cluster.layout.step + PATIENCE;
+        let uncommitted = slowest.saturating_since(cluster.lowest_position());
+        let is_short = 2 * queued > taps.len() || uncommitted > cluster.layout.step.max(commit_interval);
         // A tap that pays a debt is itself the cause of the backlog, and others' records must not wait for it.
         let debtors = BTreeSet::from_iter(cluster.owed.values().flat_map(|debts| &debts.taps));
         let shared = |tap: &Awaited| {
