@@ -11,5 +11,6 @@ pub mod memory;
 #[cfg(feature = "io")]
 pub mod names;
 pub mod panic;
+pub mod sealed;
 #[cfg(feature = "io")]
 pub mod state_file;

@@ -15,7 +15,7 @@ use crosstap_export::layout::{
     COUNTS, DAY_MINUTES, USUAL_SPAN_MINUTES, is_committed_summary, is_exported, minute_folder, minutes_text,
 };
 use crosstap_export::{ExportFile, FileCount, FileCounts};
-use crosstap_host::state_file::{seal, unseal};
+use crosstap_host::sealed::{seal, unseal};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::summaries::Listing;

@@ -4,7 +4,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use crosstap_host::state_file::{seal, unseal};
+use crosstap_host::sealed::{seal, unseal};
 use crosstap_timing::CaptureTime;
 use crosstap_timing::spans::Spans;
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use crosstap_export::layout::{MARKER_PREFIX, NODES};
-use crosstap_host::state_file::{seal, unseal};
+use crosstap_host::sealed::{seal, unseal};
 
 /// The higher one counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

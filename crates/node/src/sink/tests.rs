@@ -145,7 +145,7 @@ async fn a_lone_node_publishes_beside_a_claim_but_not_once_a_copy_holds_its_seat
     let dir = TempDir::new().unwrap();
     let (sink, _events) = start(&dir).await;
     let (files, path) = (sink.files(), Seat::path(&sink.marker_name()));
-    let seat = |text: &str| Seat::parse(&crosstap_host::state_file::seal(text.as_bytes()));
+    let seat = |text: &str| Seat::parse(&crosstap_host::sealed::seal(text.as_bytes()));
     sink.publish_from(Some(seat("5 true 1")));
     assert!(publishes(&sink).await);
     for (found, goes_on) in [("6 true 1", true), ("4 true 2", true), ("6 false 2", true), ("6 true 2", false)]

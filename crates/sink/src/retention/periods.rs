@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crosstap_export::layout::NODES;
-use crosstap_host::state_file::{seal, unseal};
+use crosstap_host::sealed::{seal, unseal};
 
 use crate::{Sink, SinkError};
 

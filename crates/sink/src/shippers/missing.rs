@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crosstap_export::layout::{DAY_MINUTES, folder_minutes};
-use crosstap_host::state_file::seal;
+use crosstap_host::sealed::seal;
 
 use super::receipts::day_folder;
 use super::{ShipperCursor, last_part};

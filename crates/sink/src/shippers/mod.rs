@@ -29,7 +29,7 @@ mod targets;
 use std::collections::BTreeMap;
 
 use crosstap_export::layout::{DAY_MINUTES, LONG_RECORDS, RECORDS, RecordPath, folder_minutes};
-use crosstap_host::state_file::unseal;
+use crosstap_host::sealed::unseal;
 pub use receipts::{Block, Lifetime, Receipt, ReceiptList};
 pub use registration::{Registration, Standing};
 pub use targets::TABLE_ID_PREFIX;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use crosstap_export::layout::{
     LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, folder_range, is_nodes_commit, minute_folder,
 };
-use crosstap_host::state_file::seal;
+use crosstap_host::sealed::seal;
 
 use super::{ShipperCursor, folder_of};
 use crate::audit::find_losses_without_expiry;

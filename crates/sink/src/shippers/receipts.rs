@@ -15,7 +15,7 @@ use std::fmt;
 use crosstap_export::layout::{
     DAY_MINUTES, LONG_RECORDS, RECORDS, RecordPath, folder_minutes, minute_folder,
 };
-use crosstap_host::state_file::{seal, unseal};
+use crosstap_host::sealed::{seal, unseal};
 use futures::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher;
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crosstap_host::state_file::seal;
+use crosstap_host::sealed::seal;
 
 use super::{ShipperCursor, last_part};
 use crate::SinkError;

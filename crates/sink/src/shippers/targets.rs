@@ -1,7 +1,7 @@
 //! Which target a cursor's receipts are for, and which sink the cursor is of.
 
 use crosstap_export::layout::{MARKER_PREFIX, RECORDS};
-use crosstap_host::state_file::seal;
+use crosstap_host::sealed::seal;
 use futures::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher;
 
