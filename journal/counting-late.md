@@ -168,6 +168,16 @@ A late segment ties two halves as a punctual one does: it continues one and answ
 Those three skip bytes that no tap saw, beside a record with both directions. Another 58 keys have fewer connections than the run without a stall, which is nearer to the truth.
 Readers also join a half that an eviction has split off, if its numbers happen to meet a piece's. The reports still count that one by itself, as seed 4001513 shows.
 
+An independent tester (a model) then found three more faults with sprayed connections and idle timeouts of 4 to 6 s.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Three halves counted once in reports, but twice in joined rows | A second half of one direction overwrote the first number that named the first half | A piece notes which directions carry a half, and refuses a second. Both count two |
+| Two records stayed apart although taps saw every packet | Each had taken late packets, and two open later pieces were never compared | The older piece closes, and the younger is united with it |
+| A record of late packets did not name another tap's gap | Of a tap's gaps before the horizon only the last was kept, but such a record ends before the horizon | Gaps, lost directions and skipped tunnels are kept from where owed time begins. `partial_scope` was right, since the late tap is the record's own |
+
+To close a piece as soon as it is united would let the next one carry another half. But a punctual segment after it would have to continue it exactly, or begin a new connection. That was not tried.
+
 ### Late records in an upgrade
 
 `status` was listed as not counting the records that an upgrade from 0.8.0 makes late. No script was kept. We upgraded real clusters of three nodes, and held `status` against the times at which the files appeared.

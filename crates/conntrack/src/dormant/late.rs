@@ -166,7 +166,7 @@ fn can_join(open: &Connection, closed: &Connection, time: &Timeline) -> bool {
     let younger = std::cmp::max_by_key(open, closed, |piece| piece.resumed_from());
     open.resumed_from().is_none()
         || (is_late_piece(younger, time)
-            && younger.follows_half()
+            && open.can_carry_half(younger)
             && !younger.inherited_reasons().contains(PartialReason::AfterEviction)
             && open.count().and(closed.count()).is_some())
 }
@@ -184,6 +184,11 @@ fn are_one(mut both: [(&Connection, bool); 2], time: &Timeline) -> bool {
         && later.continues(earlier, time.rules())
 }
 
-pub(crate) fn are_one_if_open(both: [&Connection; 2], time: &Timeline) -> bool {
-    are_one(both.map(|connection| (connection, !connection.may_go_on())), time)
+/// Whether an `open` piece would be joined to an `other` one, if that closed now. Of two later pieces only the older may close,
+/// since the younger might then be a half no more.
+pub(crate) fn joins_once_closed(open: &Connection, other: &Connection, time: &Timeline) -> bool {
+    let is_younger = other.resumed_from().is_some() && other.resumed_from() < open.resumed_from();
+    (open.resumed_from().is_none() || is_younger)
+        && can_join(open, other, time)
+        && are_one([open, other].map(|connection| (connection, !connection.may_go_on())), time)
 }

@@ -15,7 +15,7 @@ use crosstap_tcp::{Connection, MAX_RETRY_SILENCE, is_retry_due, may_be_establish
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::eviction::is_of_handshake;
-pub(crate) use self::late::{are_one_if_open, is_late_piece};
+pub(crate) use self::late::{is_late_piece, joins_once_closed};
 use crate::event::{CloseCause, Closed};
 use crate::marks::FeedMarks;
 use crate::marks::exposure::exposure;

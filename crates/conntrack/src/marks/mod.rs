@@ -34,7 +34,7 @@ use crate::table::entry::{Entry, Tracked, only_reason};
 use crate::table::hash::KeyHasher;
 
 /// All that was missing from a shard's feeds, for as long as it can affect a record. Each window that it is asked
-/// about ends at or after the horizon.
+/// about ends at or after the [settled](Self::settled) time.
 pub(crate) struct FeedMarks {
     outages: FeedOutages,
     /// The times in which a tap has shown one direction only. They leave that direction unwatched.
@@ -55,17 +55,17 @@ impl FeedMarks {
     }
 
     /// Says that `tap` may have missed packets. Without a tap, it is the shard's own state that is lost.
-    pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<CaptureTime>, time: &Timeline) {
-        self.outages.declare(Outage { tap, start: interval.start, end: interval.end }, time.horizon());
+    pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<CaptureTime>, settled: CaptureTime) {
+        self.outages.declare(Outage { tap, start: interval.start, end: interval.end }, settled);
     }
 
     pub fn declare_lost_direction(
         &mut self,
         tap: TapId,
         Range { start, end }: Range<CaptureTime>,
-        time: &Timeline,
+        settled: CaptureTime,
     ) {
-        self.lost_directions.declare(Outage { tap: Some(tap), start, end }, time.horizon());
+        self.lost_directions.declare(Outage { tap: Some(tap), start, end }, settled);
     }
 
     pub fn has_lost_direction(&mut self, tap: TapId, window: Range<CaptureTime>) -> bool {
@@ -76,8 +76,8 @@ impl FeedMarks {
         self.outages.during(time..time.saturating_add(crosstap_timing::MICROSECOND)).1.contains(&tap)
     }
 
-    pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, time: &Timeline) {
-        self.tunnels.declare(interval, time.horizon());
+    pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, settled: CaptureTime) {
+        self.tunnels.declare(interval, settled);
     }
 
     /// No packet from before this is still to come.
@@ -105,7 +105,7 @@ impl FeedMarks {
     /// It looks once in an idle timeout, and returns whether it has.
     #[inline]
     pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) -> bool {
-        self.outages.forget(time, dormant)
+        self.outages.forget(time, self.settled(time), dormant)
     }
 
     /// Whether the key with this `hash` has lacked packets in `window`, or has had them late. Owed time does not count yet.
@@ -350,17 +350,14 @@ impl FeedMarks {
 
     /// Reads its part of a delta of `version`.
     pub fn take(input: &mut &[u8], version: u8, time: &Timeline, hasher: &KeyHasher) -> Option<FeedMarks> {
-        let mut marks = FeedMarks {
-            outages: FeedOutages::take(input, time.horizon())?,
-            ..FeedMarks::new(hasher.clone())
-        };
+        let mut marks = FeedMarks { outages: FeedOutages::take(input)?, ..FeedMarks::new(hasher.clone()) };
         marks.outages.begin_round(time.clock());
         if version >= 4 {
-            marks.tunnels = TunnelTimes::take(input, time.horizon())?;
+            marks.tunnels = TunnelTimes::take(input)?;
         }
         if version >= 5 {
             marks.clock_moves = ClockMoves::take(input)?;
-            marks.lost_directions = FeedOutages::take(input, time.horizon())?;
+            marks.lost_directions = FeedOutages::take(input)?;
         }
         if version >= 6 {
             marks.owed = OwedTime::take(input)?;

@@ -14,8 +14,8 @@ use crate::schedule::timeline::Timeline;
 
 /// The outages that can still affect a record.
 ///
-/// Every window that will be asked about ends at or after the horizon. So of the outages of one tap that
-/// began before the horizon, only the last matters. That bounds the state to one interval per tap plus those
+/// Every window that will be asked about ends at or after the settled time. So of the outages of one tap that
+/// began before that, only the last matters. That bounds the state to one interval per tap plus those in owed time or
 /// declared ahead, however old a connection is and however often a tap flaps.
 #[derive(Default)]
 pub(crate) struct FeedOutages {
@@ -66,13 +66,13 @@ impl FeedOutages {
         }
     }
 
-    /// Reads what [`put`](Self::put) wrote at `horizon`.
-    pub fn take(input: &mut &[u8], horizon: CaptureTime) -> Option<FeedOutages> {
+    /// Reads what [`put`](Self::put) wrote.
+    pub fn take(input: &mut &[u8]) -> Option<FeedOutages> {
         let mut all = FeedOutages::default();
         for _ in 0..take::<1>(input)?[0] {
             let [tap] = take(input)?;
             let [start, end] = take_times(input)?;
-            all.declare(Outage { tap: tap.try_into().ok(), start, end }, horizon);
+            all.declare(Outage { tap: tap.try_into().ok(), start, end }, CaptureTime::ZERO);
         }
         Some(all)
     }
@@ -83,7 +83,7 @@ impl FeedOutages {
         self.outages.capacity() * (size_of::<Outage>() + size_of::<TapId>())
     }
 
-    pub fn declare(&mut self, mut new: Outage, horizon: CaptureTime) {
+    pub fn declare(&mut self, mut new: Outage, settled: CaptureTime) {
         if new.start >= new.end {
             return;
         }
@@ -96,7 +96,7 @@ impl FeedOutages {
         self.outages.splice(first..last, [new]);
 
         let own = self.outages.partition_point(|outage| outage.tap < new.tap);
-        let begun = self.outages.partition_point(|outage| (outage.tap, outage.start) < (new.tap, horizon));
+        let begun = self.outages.partition_point(|outage| (outage.tap, outage.start) < (new.tap, settled));
         self.outages.drain(own..begun.saturating_sub(1).max(own));
         self.latest_end = self.latest_end.max(new.end);
         self.cached.starts = CaptureTime::ZERO..CaptureTime::ZERO;
@@ -112,12 +112,17 @@ impl FeedOutages {
     /// packet within the idle timeout, so a round of that length sees them all. `dormant` gives the earliest
     /// exposure of the dormant ones. Returns whether a round has ended.
     #[inline]
-    pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) -> bool {
+    pub fn forget(
+        &mut self,
+        time: &Timeline,
+        settled: CaptureTime,
+        dormant: impl FnOnce() -> CaptureTime,
+    ) -> bool {
         let horizon = time.horizon();
         if horizon < time.deadline(self.round_start) {
             return false;
         }
-        let since = self.round_exposure.min(horizon);
+        let since = self.round_exposure.min(settled);
         // Even while nothing is remembered: a longer resume window may follow, and will look this far back.
         let picked_up = time.forgotten_before(since);
         let since = if self.outages.is_empty() { since } else { since.min(dormant()) };
@@ -134,14 +139,14 @@ impl FeedOutages {
         (self.round_start, self.round_exposure) = (clock, CaptureTime::MAX);
     }
 
-    /// Whether one tap's feed had a gap in `window`, which ends at or after the horizon.
+    /// Whether one tap's feed had a gap in `window`, which ends at or after the settled time.
     pub fn has_gap(&self, tap: TapId, window: Range<CaptureTime>) -> bool {
         self.outages
             .iter()
             .any(|own| own.tap == Some(tap) && own.start < window.end && own.end > window.start)
     }
 
-    /// Whether any outage overlaps `window`, which ends at or after the horizon.
+    /// Whether any outage overlaps `window`, which ends at or after the settled time.
     #[inline]
     pub fn overlap(&mut self, window: Range<CaptureTime>) -> bool {
         if self.latest_end <= window.start {

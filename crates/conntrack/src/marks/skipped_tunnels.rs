@@ -9,8 +9,8 @@ use crosstap_timing::CaptureTime;
 
 use crate::bytes::{put, put_times, take, take_times};
 
-/// Sorted spans that neither overlap nor touch. Every window that is asked about ends at or after the horizon, so of
-/// those that began before it only the last is kept.
+/// Sorted spans that neither overlap nor touch. Every window that is asked about ends at or after the settled time,
+/// so of those that began before it only the last is kept.
 #[derive(Default)]
 pub(crate) struct TunnelTimes(Vec<Range<CaptureTime>>);
 
@@ -24,22 +24,22 @@ impl TunnelTimes {
         self.0.iter().for_each(|span| put_times(out, [span.start, span.end]));
     }
 
-    /// Reads what [`put`](Self::put) wrote at `horizon`.
-    pub fn take(input: &mut &[u8], horizon: CaptureTime) -> Option<TunnelTimes> {
+    /// Reads what [`put`](Self::put) wrote.
+    pub fn take(input: &mut &[u8]) -> Option<TunnelTimes> {
         let mut all = TunnelTimes::default();
         for _ in 0..take::<1>(input)?[0] {
             let [start, end] = take_times(input)?;
-            all.declare(start..end, horizon);
+            all.declare(start..end, CaptureTime::ZERO);
         }
         Some(all)
     }
 
-    pub fn declare(&mut self, new: Range<CaptureTime>, horizon: CaptureTime) {
+    pub fn declare(&mut self, new: Range<CaptureTime>, settled: CaptureTime) {
         let first = self.0.partition_point(|span| span.end < new.start);
         let last = self.0.partition_point(|span| span.start <= new.end).max(first);
         let joined = self.0[first..last].iter().fold(new, |a, b| a.start.min(b.start)..a.end.max(b.end));
         self.0.splice(first..last, [joined]);
-        self.0.drain(..self.0.partition_point(|span| span.start < horizon).saturating_sub(1));
+        self.0.drain(..self.0.partition_point(|span| span.start < settled).saturating_sub(1));
     }
 
     /// Whether a record with this window is marked. `lacks_packets` says whether it is one-way or has gaps.

@@ -247,10 +247,14 @@ mod tests {
             3 => state.marks.declare_outage(
                 rng.random_ratio(9, 10).then(|| rng.random_range(0..8)),
                 now - MICROSECOND..now,
-                &state.time,
+                state.time.horizon(),
             ),
-            0 => state.marks.declare_outage(Some(rng.random_range(0..5)), gap..gap + SECOND, &state.time),
-            1 => state.marks.declare_skipped_tunnels(gap..gap + SECOND, &state.time),
+            0 => state.marks.declare_outage(
+                Some(rng.random_range(0..5)),
+                gap..gap + SECOND,
+                state.time.horizon(),
+            ),
+            1 => state.marks.declare_skipped_tunnels(gap..gap + SECOND, state.time.horizon()),
             _ => {}
         }
         if rng.random_ratio(1, 3) {

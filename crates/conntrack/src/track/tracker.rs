@@ -129,15 +129,20 @@ impl Tracker {
     /// Says that `tap` may have missed packets during `interval`. That marks no record that has left. If any can have, it
     /// returns what their readers must [join to them](crosstap_record::Record::mark_late).
     pub fn declare_gap(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
-        self.state.marks.declare_outage(Some(tap), interval.clone(), &self.state.time);
+        self.state.marks.declare_outage(Some(tap), interval.clone(), self.settled());
         self.late_gap(tap, interval)
     }
 
     /// Says that `tap` may have missed one direction during `interval`. What it showed still counts. Otherwise it is like
     /// [`declare_gap`](Self::declare_gap).
     pub fn declare_lost_direction(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
-        self.state.marks.declare_lost_direction(tap, interval.clone(), &self.state.time);
+        self.state.marks.declare_lost_direction(tap, interval.clone(), self.settled());
         self.late_gap(tap, interval)
+    }
+
+    /// No record is still to close that ends before this time.
+    fn settled(&self) -> CaptureTime {
+        if self.has_overdue { CaptureTime::ZERO } else { self.state.marks.settled(&self.state.time) }
     }
 
     /// The records that have left while the tap owed that time name it already.
@@ -160,7 +165,7 @@ impl Tracker {
 
     /// Says that some tap skipped TCP in tunnels that may be real, throughout `interval`.
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>) {
-        self.state.marks.declare_skipped_tunnels(interval, &self.state.time);
+        self.state.marks.declare_skipped_tunnels(interval, self.settled());
     }
 
     /// Says that the clock of `tap` has moved. That counts for the records which close after `from`, so call it before
@@ -171,6 +176,6 @@ impl Tracker {
 
     /// Says that what the shard knew of `interval` is lost.
     pub fn declare_state_lost(&mut self, interval: Range<CaptureTime>) {
-        self.state.marks.declare_outage(None, interval, &self.state.time);
+        self.state.marks.declare_outage(None, interval, self.settled());
     }
 }

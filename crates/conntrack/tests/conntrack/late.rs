@@ -268,6 +268,64 @@ fn two_directions_that_only_a_late_packet_ties_together_count_once() {
     assert!(united >= 10, "{united}");
 }
 
+/// Packets of a connection that is picked up midway: each one's time in milliseconds, tap, sender and length.
+fn sprayed(packets: &[(u64, Option<TapId>, Side, u32)]) -> Vec<Sighting> {
+    let mut ends = Endpoints::new(1, 7);
+    let mut send = |ms, sender, len| ends.send(START + ms * MS, sender, Flags::ACK, len);
+    packets.iter().filter_map(|&(ms, tap, sender, len)| tap.zip(Some(send(ms, sender, len)))).collect()
+}
+
+/// How many connections the records make, and how many the summaries count, if tap 2 stalls.
+fn counts(sightings: &[Sighting], idle_timeout: Micros, stall: Range<u64>) -> [usize; 2] {
+    let schedule = crosstap_tcp::Rules { idle_timeout, ..DEFAULTS }.into();
+    let (records, sums) = Run { schedule, ..Run::with_stall(2, stall) }.play(sightings);
+    assert_eq!((sightings_in(&records), sums.negative_counts()), (sightings.len(), vec![]));
+    [connections(&records).len(), sums.sum("connections", |_| true) as usize]
+}
+
+#[test]
+fn a_half_is_united_although_it_has_taken_late_packets_of_its_own() {
+    let sightings = sprayed(&[
+        (9_680, Some(2), Side::High, 1400),
+        (11_690, Some(0), Side::Low, 100),
+        (13_350, Some(2), Side::Low, 100),
+        (15_290, Some(2), Side::Low, 100),
+        (15_823, Some(2), Side::High, 1400),
+        (15_825, Some(2), Side::High, 100),
+        (15_827, Some(1), Side::High, 100),
+        (15_829, Some(2), Side::High, 1400),
+    ]);
+    assert_eq!(counts(&sightings, 4 * SECOND, 10..28), [1, 1]);
+}
+
+fn three_halves() -> Vec<Sighting> {
+    sprayed(&[
+        (8_600, Some(1), Side::High, 0),
+        (10_700, Some(2), Side::High, 100),
+        (10_900, None, Side::Low, 1400),
+        (10_998, Some(2), Side::Low, 0),
+        (11_000, Some(0), Side::Low, 100),
+        (11_002, Some(2), Side::Low, 100),
+        (11_996, Some(2), Side::High, 1400),
+        (14_859, Some(2), Side::High, 1400),
+        (14_891, Some(2), Side::High, 1400),
+        (19_000, None, Side::High, 1400),
+        (19_745, Some(0), Side::Low, 100),
+    ])
+}
+
+#[test]
+fn records_and_summaries_agree_on_two_halves_of_one_direction() {
+    let [joined, booked] = counts(&three_halves(), 6 * SECOND, 10..28);
+    assert_eq!(joined, booked);
+}
+
+#[test]
+#[should_panic(expected = "counts twice")]
+fn two_halves_of_one_direction_that_only_late_packets_tie_to_a_third_count_once() {
+    assert_eq!(counts(&three_halves(), 6 * SECOND, 10..28), [1, 1], "it counts twice");
+}
+
 /// It passes the stalled tap for a second, in which each side sends 2 MB. No timestamps tie what follows to what came before.
 #[test]
 #[should_panic(expected = "counts twice")]
@@ -352,6 +410,22 @@ fn a_gap_still_marks_after_a_stall_of_the_same_tap_is_paid() {
     let sightings = in_order(transfer(1, [0, 0], 0..60));
     let (records, _) = Run { gaps: vec![(1, at(4)..at(6))], ..Run::with_stall(1, 14..28) }.play(&sightings);
     assert_eq!((reasons(&records[0]), &records[0].missing_taps[..]), (vec![PartialReason::TapGap], &[1][..]));
+}
+
+#[test]
+fn a_record_of_late_packets_names_a_gap_that_later_ones_of_the_same_tap_have_followed() {
+    let gaps = Vec::from_iter([10, 32, 36].map(|from| (0, at(from)..at(from + 1))));
+    let sightings = in_order([transfer(1, [1, 1], 10..11), transfer(2, [2, 2], 0..1)].concat());
+    for fails_after in [1, u64::MAX] {
+        let run = Run { gaps: gaps.clone(), fails_after, ..Run::with_stall(1, 10..40) };
+        let (records, _) = run.play(&sightings);
+        let late = records.iter().find(|record| record.first_seen == at(10)).unwrap();
+        assert!(late.partial_reasons.contains(PartialReason::TapGap), "{late:?}");
+        assert_eq!(
+            (&late.missing_taps[..], late.partial_scope()),
+            (&[0, 1][..], Some(PartialScope::OwnTaps))
+        );
+    }
 }
 
 #[test]

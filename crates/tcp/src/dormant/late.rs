@@ -68,14 +68,16 @@ impl Connection {
         self.resumed().map(|resumed| resumed.origin.first)
     }
 
-    /// Whether it is a later piece that begins where a record of one direction ended.
-    pub fn follows_half(&self) -> bool {
-        self.resumed().and_then(Resumed::end_of_half).is_some()
+    /// Whether it can begin where the `younger` piece does, which may be itself, and that is where a record of one direction
+    /// ended. It has one first number for each direction, and so can show readers only one such half.
+    pub fn can_carry_half(&self, younger: &Connection) -> bool {
+        let half = younger.resumed().and_then(Resumed::end_of_half);
+        half.zip(self.resumed()).is_some_and(|((side, _), own)| !own.carries_half[side as usize])
     }
 
     /// Makes a later piece the next one of `closed` too, with one `count` for both. Their first pieces have left, so this one
     /// must show readers that they belong together. It names the older, and carries on from the younger, which is a
-    /// [half](Self::follows_half): it begins at that one's last number, and ends no sooner.
+    /// [half](Self::can_carry_half): it begins at that one's last number, and ends no sooner.
     pub fn unite(&mut self, closed: &Connection, count: EarlierCount, rules: &Rules) {
         let Some(other) = closed.resumed() else { return };
         self.edit(rules, |full| {
@@ -85,6 +87,7 @@ impl Connection {
             let [(older, older_last), (younger, younger_last)] = both;
             let mut united = Resumed {
                 positions: own.positions,
+                carries_half: own.carries_half,
                 side_rtts: Default::default(),
                 earlier_taps: distinct([&older.earlier_taps[..], &younger.earlier_taps].concat()),
                 count: Some(Box::new(count)),
@@ -92,6 +95,7 @@ impl Connection {
             };
             if let Some((side, end)) = younger.end_of_half() {
                 united.positions[side as usize] = Some(end);
+                united.carries_half[side as usize] = true;
             }
             united.origin.reasons.0 |= younger.origin.reasons.0;
             united.origin.earliest = older.origin.earliest.min(younger.origin.earliest);

@@ -106,6 +106,7 @@ impl DormantState<'_> {
             silence,
             overlap: self.last_seen.saturating_since(now),
             positions,
+            carries_half: [false; 2],
             side_rtts: get_side_rtts(input)?,
             earlier_taps: distinct(earlier_taps),
             count,

@@ -31,6 +31,8 @@ pub struct Resumed {
     pub(super) overlap: Micros,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
+    /// By side: whether that position is the end of a half that it has been [united](crate::Connection::unite) with.
+    pub(super) carries_half: [bool; 2],
     /// By side: the earlier pieces' [`FullState::known_side_rtt`], while the same taps time the connection.
     pub side_rtts: [Option<SignedShortMicros>; 2],
     pub(super) earlier_taps: Vec<TapId>,
@@ -121,6 +123,7 @@ impl Resumed {
         self.count.put(out);
         put_side_rtts(self.side_rtts, out);
         self.overlap.put(out);
+        <(bool, bool)>::from(self.carries_half).put(out);
     }
 
     pub fn get_before(now: CaptureTime, input: &mut StateReader) -> Option<Resumed> {
@@ -129,7 +132,8 @@ impl Resumed {
         let positions = [Stored::get(input)?, Stored::get(input)?];
         let (earlier_taps, count) = Stored::get(input)?;
         let (side_rtts, overlap) = (get_side_rtts(input)?, input.since(6)?);
-        Some(Resumed { origin, silence, overlap, positions, side_rtts, earlier_taps, count })
+        let carries_half = input.since::<(bool, bool)>(6)?.into();
+        Some(Resumed { origin, silence, overlap, positions, carries_half, side_rtts, earlier_taps, count })
     }
 }
 

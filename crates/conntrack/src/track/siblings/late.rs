@@ -10,7 +10,7 @@ use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::{SiblingSet, Sightings, list_in_order};
 use crate::booking::lines::next_line;
-use crate::dormant::{are_one_if_open, is_late_piece};
+use crate::dormant::{is_late_piece, joins_once_closed};
 use crate::event::CloseCause;
 use crate::schedule::timeline::Timeline;
 use crate::table::entry::{Entry, EntryReasons, Full, MAX_SIBLINGS};
@@ -126,9 +126,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
                 continue;
             }
             let own = self.read(member, Connection::clone);
-            if own.resumed_from().is_none() {
-                self.close_partner(&mut member, |other, time| are_one_if_open([&own, other], time));
-            }
+            self.close_partner(&mut member, |other, time| joins_once_closed(&own, other, time));
             if let Some(closed) =
                 self.state.dormant.take_same((self.key, self.hash), (&own, since), &self.state.time)
             {
