@@ -66,11 +66,19 @@ export async function request(path, parameters, deadline = null) {
   return response.json();
 }
 
+// A view's answers come at different moments, so each can see a gap last longer. The latest note stands for them all.
+function addNote(note) {
+  const gist = (text) => text.replace(/ and not back by [\d:.TZ-]+Z/g, " and not back");
+  const alike = [note, ...notes].filter((own) => gist(own) === gist(note)).sort();
+  notes.add(alike.at(-1));
+  alike.filter((own) => own !== alike.at(-1)).forEach((own) => notes.delete(own));
+}
+
 // A request with a `deadline`, which is a signal, is for one card. Its notes are left to that card.
 export async function ask(path, parameters = {}, deadline = null) {
   const answer = await request(path, parameters, deadline);
   answer?.problems?.forEach((problem) => problems.add(problem));
-  if (!deadline) answer?.notes?.forEach((note) => notes.add(note));
+  if (!deadline) answer?.notes?.forEach(addNote);
   return answer;
 }
 

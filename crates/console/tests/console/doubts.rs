@@ -9,7 +9,7 @@ use crosstap_record::{Handshake, Record};
 use crosstap_testkit::{PushWhole, find_program};
 use serde_json::json;
 
-use crate::browser::{link_with, render, render_after};
+use crate::browser::{act, link_with, render, render_after};
 use crate::server::Server;
 
 /// A cluster that answers once, and is then down.
@@ -113,4 +113,27 @@ async fn a_search_of_expired_minutes_does_not_say_that_none_matches() {
         page.contains("before 2027-01-15 08:00 have expired") && !page.contains("None matches"),
         "{page}"
     );
+}
+
+#[tokio::test]
+async fn a_gap_that_grows_between_a_views_answers_has_one_note() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    let note = |tap, second| {
+        format!(
+            "Tap {tap} was missing since 2027-01-15T10:00:00Z and not back by 2027-01-15T10:01:{second}Z."
+        )
+    };
+    let given = json!([note("a", 14), note("b", 14), note("a", 16), note("a", 15)]);
+    let script = format!(
+        "await find('main:not([aria-busy]) section');
+        const {{ ask, notes }} = await import(new URL('query.js', location));
+        notes.clear();
+        for (const note of {given}) {{
+            window.fetch = async () => ({{ ok: true, json: async () => ({{ notes: [note] }}) }});
+            await ask('report/loss');
+        }}
+        return [...notes].sort();"
+    );
+    assert_eq!(act(&chromium, &server, "?range=15m", &script).await, json!([note("a", 16), note("b", 14)]));
 }
