@@ -307,6 +307,8 @@ impl Law {
         let of_mean = |terms: fn(&Sample) -> f64| {
             let mut both = *before;
             both.add(after);
+            // Cut off at the largest term after, the terms before have no higher mean. So an earlier stall hides no rise.
+            both.extremes = both.extremes.zip(after.extremes).map(|(both, after)| (both.0, after.1));
             let by_terms =
                 both.most_variance().max(after.most_variance()) * (1.0 / terms(before) + 1.0 / terms(after));
             let by_blocks = calm.figure.variance() * (1.0 / before.figure.count + 1.0 / after.figure.count);

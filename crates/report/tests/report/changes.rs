@@ -286,3 +286,18 @@ async fn one_slow_connection_that_outlives_the_others_is_no_change() {
     .await;
     assert_eq!(listed(&ask(&fixture, SINCE).await), [""; 0]);
 }
+
+#[tokio::test]
+async fn one_earlier_stall_hides_no_rise_in_delay() {
+    let mut is_first = true;
+    let fixture = sink_of(Download::book(13, 24, |own, _| {
+        let more = match (own.peer, own.minute) {
+            (0, 1) if own.is_answered && std::mem::take(&mut is_first) => 2_000_000,
+            (0, 21..23) => 60_000,
+            _ => 0,
+        };
+        (own.delay_us, own.rtt_us) = (own.delay_us + more, own.rtt_us + more.cast_unsigned());
+    }))
+    .await;
+    assert_eq!(listed(&ask(&fixture, &format!("{SINCE} --by link")).await), ["peer0>core0 delay_mean_ms"]);
+}
