@@ -41,6 +41,11 @@ taps are one row.
 - A model that had not written it staged 50 scenarios. A capture that ended read as a move. One slow connection in a sink's last
   minute passed the normal bound, so Hoeffding's now holds too. One earlier incident hid a later one, and a rise that began before
   the range was dated at its start. The earlier period's worst episode and its last one are now kept apart.
+- In that model's live cluster, 2 of about 28 polls showed a move off a NAT's inside tap. A minute's first outside legs had been
+  committed before their inside legs. A block that begins in a minute which some shard has not finished now gives no routes through a
+  NAT, and its null figures raise no doubt.
+- There, one stall of 251 ms hid a delay that tripled a quarter of an hour later, since it set the scale of both bounds. Terms are now
+  cut off at the largest of the rise. That changes none of those, and can only lower the earlier mean.
 - A chance burst two minutes before an incident became its start. Restarting at any block with more evidence than its run then
   cut a true first minute off. A run now restarts only after it has dipped.
 - Blocks made of minutes and those from digests had different ends, so digests changed a note. Both are now aligned.

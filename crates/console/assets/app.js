@@ -60,7 +60,7 @@ function problemCard() {
 }
 
 // Notes on what happened head the page. These say only how to read any figures, and follow them.
-const isGeneral = (note) => /^(A direction that|An answer that|What passed only|What is one_way|Traffic is left out)/.test(note);
+const isGeneral = (note) => /^(A direction that|A minute that|An answer that|What passed only|What is one_way|Traffic is left out)/.test(note);
 
 function footnoteCards() {
   const general = [...notes].filter(isGeneral);

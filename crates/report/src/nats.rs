@@ -15,6 +15,9 @@ use crate::{By, ReportKind};
 /// The columns that only a NAT gives a value.
 pub const NAT_COLUMNS: [&str; 3] = ["nat", "dropped_syns", "paired_pct"];
 
+pub const UNFINISHED_NOTE: &str =
+    "A minute that is not over can have null figures, since a NAT's legs are written at different moments.";
+
 /// The most declarations that a note shows.
 const MOST_UNDECLARED: usize = 10;
 

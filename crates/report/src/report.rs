@@ -231,7 +231,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         (ReportKind::Gaps, ..) => (MissingTaps::blank_row(), missing.rows(query)),
         (ReportKind::Taps, ..) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
         _ if let Some(cut) = cut => view.cut_rows(cut),
-        (.., Some(time_rows)) => time_rows.finish(view, &unfollowed, &mut nat_notes),
+        (.., Some(time_rows)) => {
+            time_rows.finish(view, &unfollowed, evidence.first_unfinished_minute(), &mut nat_notes)
+        }
         _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
         (_, By::Server, _) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
         (_, By::Prefix, _) => view.victim_rows(prefixes),

@@ -10,7 +10,7 @@ use crate::By;
 use crate::load::LoadedMinutes;
 use crate::measures::{Cells, forget_rates};
 use crate::missing::MissingTaps;
-use crate::nats::Nats;
+use crate::nats::{Nats, UNFINISHED_NOTE};
 use crate::neighbours::FalseLinks;
 use crate::pauses::sampled_cell;
 use crate::text::Value;
@@ -95,11 +95,13 @@ impl<'a> TimeRows<'a> {
     }
 
     /// A blank row, and the rows that are shown. `view` has the whole range's dead links and missing taps.
-    /// The `unfollowed` minutes have no rates. `nat_notes` gains the rows' own.
+    /// The `unfollowed` minutes have no rates. `nat_notes` gains the rows' own, which before the
+    /// `unfinished` minute say what is wrong.
     pub fn finish(
         self,
         view: View,
         unfollowed: &[Range<u64>],
+        unfinished: u64,
         nat_notes: &mut BTreeSet<String>,
     ) -> (Cells, Vec<Cells>) {
         let TimeRows { unit, blank, open, rows } = self;
@@ -109,6 +111,9 @@ impl<'a> TimeRows<'a> {
                 .any(|minutes| minutes.start < row.minutes.end && row.minutes.start < minutes.end)
             {
                 [&mut row.measures, &mut row.last].into_iter().for_each(forget_rates);
+            }
+            if row.minutes.start >= unfinished && !row.nat_notes.is_empty() {
+                row.nat_notes = [UNFINISHED_NOTE.into()].into();
             }
             nat_notes.append(&mut row.nat_notes);
             row.finish(unit, view)

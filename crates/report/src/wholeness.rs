@@ -80,6 +80,12 @@ impl Evidence {
         })
     }
 
+    /// The first minute of which some shards may have written more than others. A NAT's legs are on different shards.
+    pub(crate) fn first_unfinished_minute(&self) -> u64 {
+        let is_running = |own: &Progress| own.pace != Pace::Finished && own.gaps_before > CaptureTime::ZERO;
+        self.progress().filter(is_running).map_or(u64::MAX, |own| minute_of(own.gaps_before))
+    }
+
     /// Judges an answer from the summaries of these minutes.
     pub fn of_minutes(&self, minutes: Range<u64>) -> Verdict {
         let to = Some(minute_start(minutes.end)).filter(|&end| end < CaptureTime::MAX);

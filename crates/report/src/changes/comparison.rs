@@ -32,6 +32,8 @@ pub struct Comparison<'a> {
     /// By [`Side`].
     pub coverage: [Coverage; 2],
     pub precedes_version_6: bool,
+    /// From this minute on, one leg of a connection through a NAT may be written and the other not.
+    unfinished: u64,
 }
 
 /// One figure of a row.
@@ -54,7 +56,7 @@ pub struct Coverage {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(query: &'a Query, kinds: Kinds, periods: &'a Periods) -> Comparison<'a> {
+    pub fn new(query: &'a Query, kinds: Kinds, periods: &'a Periods, unfinished: u64) -> Comparison<'a> {
         Comparison {
             query,
             kinds,
@@ -63,6 +65,7 @@ impl<'a> Comparison<'a> {
             coverage: Default::default(),
             moves: Moves::default(),
             precedes_version_6: false,
+            unfinished,
         }
     }
 
@@ -71,22 +74,27 @@ impl<'a> Comparison<'a> {
     }
 
     /// Blocks come in order.
-    pub fn add(&mut self, side: Side, Block { minutes, taps, rows, places, precedes_version_6 }: Block) {
+    pub fn add(&mut self, side: Side, Block { minutes, taps, rows, mut places, precedes_version_6 }: Block) {
         let (coverage, length) = (&mut self.coverage[side as usize], minutes.end - minutes.start);
         coverage.span = if coverage.minutes == 0 { minutes.start } else { coverage.span.start }..minutes.end;
         coverage.minutes += length;
         coverage.taps.extend(taps.iter().cloned());
         self.precedes_version_6 |= precedes_version_6;
+        let is_unfinished = minutes.start >= self.unfinished;
         for (subject, figures) in rows {
             let new = |(measure, _)| Followed { measure, series: Series::default(), unknown_minutes: [0; 2] };
             let row = self.rows.entry(subject).or_insert_with(|| figures.map(new));
+            // What is not known yet is no doubt about a row that the range has figures of.
+            let can_wait = is_unfinished && row.iter().any(|own| own.series.after.figure.count > 0.0);
             for (own, (measure, sample)) in row.iter_mut().zip(figures) {
                 match sample {
                     Some(sample) => own.series.add(measure.law(), (side, &minutes), sample),
+                    None if can_wait => own.series.until = minutes.end,
                     None => own.unknown_minutes[side as usize] += length,
                 }
             }
         }
+        places.retain(|place| !(is_unfinished && place.has_legs));
         self.moves.add((side, &minutes), places, &taps);
     }
 }

@@ -42,7 +42,7 @@ pub async fn report(sink: &Sink, query: &Query) -> Result<ReportTable, ReportErr
     let query = &Query { established: false, ..query.clone() };
     during(query, periods.before.start..periods.after.end).check_names(sink).await?;
 
-    let mut comparison = Comparison::new(query, kinds, &periods);
+    let mut comparison = Comparison::new(query, kinds, &periods, evidence.first_unfinished_minute());
     let before = read(sink, &evidence, Side::Before, &mut comparison).await?;
     let after = read(sink, &evidence, Side::After, &mut comparison).await?;
     let mut table = ranking::table(&comparison, [&before, &after]);

@@ -45,6 +45,8 @@ pub struct Place {
 pub struct PlaceShares {
     name: Option<String>,
     connections: u64,
+    /// Some of them cross a NAT.
+    pub has_legs: bool,
     /// Many of them are partial, so they may have passed a tap that saw nothing.
     is_partial: bool,
     /// Those whose route is known, if that is nearly all, and how many of them passed each tap.
@@ -87,14 +89,15 @@ impl PlaceShares {
         let is_partial = is_much(partial, place.connections.saturating_sub(partial));
         // The total's connections are counted with their prefixes. Those without a place are never known.
         let connections = if name.is_none() && known.is_some() { 0 } else { place.connections };
-        PlaceShares { name, connections, is_partial, known }
+        let has_legs = place.routes.iter().any(|route| route.nat.is_some());
+        PlaceShares { name, connections, has_legs, is_partial, known }
     }
 }
 
 impl Moves {
     /// The `busy` taps saw traffic in the block.
     pub fn add(&mut self, (side, minutes): (Side, &Range<u64>), places: Vec<PlaceShares>, busy: &[String]) {
-        for PlaceShares { name, connections, is_partial, known } in places {
+        for PlaceShares { name, connections, is_partial, known, .. } in places {
             let has_room = side == Side::Before && (name.is_none() || self.places.len() < MOST_PLACES);
             let known = known.filter(|_| has_room || self.places.contains_key(&name));
             if side == Side::After {

@@ -10,8 +10,9 @@ use crosstap_record::{
     Record, TrackerOutput,
 };
 use crosstap_report::{ReportKind, latest_traffic, parse_time, report};
+use crosstap_sink::{Pace, Progress};
 use crosstap_testkit::RecordMaker;
-use crosstap_timing::SECOND;
+use crosstap_timing::{MINUTE, SECOND};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, options};
@@ -421,4 +422,32 @@ async fn a_link_is_dead_under_three_ports_of_one_pool_address() {
     }
     fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
     assert!(notes(&fixture, ReportKind::Links, "").await.contains("Link peer>out is dead"));
+}
+
+#[tokio::test]
+async fn legs_that_are_written_apart_in_an_unfinished_minute_are_no_move_and_no_fault() {
+    // In the last of eight minutes, half of the inside legs are lacking.
+    let fixture = sink_of(1600, |number, legs| {
+        let time = legs[0].first_seen + u64::from(number / 200) * MINUTE;
+        legs.iter_mut().for_each(|leg| (leg.first_seen, leg.last_seen) = (time, time));
+        [number < 1500, true]
+    })
+    .await;
+    for (written, is_fault) in [("2027-01-15 08:07:11", false), ("2027-01-15 08:08:01", true)] {
+        let gaps_before = parse_time(written).unwrap();
+        Progress { pace: Pace::OnTime, gaps_before, ..Progress::default() }
+            .write(&fixture.sink)
+            .await
+            .unwrap();
+        let since = "--since 2027-01-15T08:05";
+        let moves = if is_fault { json!([["route", "out: in; back: in"]]) } else { json!([]) };
+        assert_eq!(ask(&fixture, ReportKind::Changes, since, "kind left_taps").await, moves);
+        let of_changes = notes(&fixture, ReportKind::Changes, since).await;
+        assert_eq!(of_changes.contains("null figures"), is_fault, "{of_changes}");
+        assert!(!of_changes.contains("no traffic any more"), "{of_changes}");
+        let of_loss = notes(&fixture, ReportKind::Loss, "--by minute").await;
+        assert_eq!(of_loss.contains("A minute that is not over"), !is_fault, "{of_loss}");
+        let alone = notes(&fixture, ReportKind::Changes, "--since 2027-01-15T08:07").await;
+        assert!(alone.contains("null figures"), "{alone}");
+    }
 }
