@@ -453,19 +453,34 @@ fn random_stalls(rng: &mut StdRng, span: Range<CaptureTime>, longest: Micros, ta
     stalled.into_iter().map(stall).collect()
 }
 
+fn unruly(seed: u64) -> (Vec<Sighting>, Run) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let sightings = traffic::random(rng, 200);
+    let stalls = random_stalls(rng, START..end_of(&sightings), 2 * IDLE, traffic::TAPS);
+    let (fails_after, budget_bytes) = (rng.random_range(1..20), usize::MAX);
+    let mut schedule = Schedule::from(RULES);
+    random_schedule(rng).into_iter().filter(|_| seed % 2 == 1).for_each(|period| schedule.change(period));
+    let (gaps, commits_late_steps) = (Vec::new(), seed.is_multiple_of(3));
+    let run = Run { schedule, step: 250 * MS, stalls, gaps, fails_after, budget_bytes, commits_late_steps };
+    (sightings, run)
+}
+
+#[test]
+#[should_panic(expected = "a failover changes them")]
+fn a_failover_leaves_the_missing_taps_of_late_records_as_they_are() {
+    let (sightings, run) = unruly(557);
+    let [failed, sound] = [run.fails_after, u64::MAX].map(|fails_after| {
+        let (records, _) = Run { fails_after, ..run.clone() }.play(&sightings);
+        Vec::from_iter(records.into_iter().map(|record| record.missing_taps))
+    });
+    assert!(failed == sound, "a failover changes them");
+}
+
 #[test]
 fn unruly_late_packets_are_counted_once_change_no_whole_record_and_survive_failovers() {
     let (mut behind, mut whole) = (0, 0);
     for seed in seeds(200) {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let sightings = traffic::random(rng, 200);
-        let stalls = random_stalls(rng, START..end_of(&sightings), 2 * IDLE, traffic::TAPS);
-        let (fails_after, budget_bytes) = (rng.random_range(1..20), usize::MAX);
-        let mut schedule = Schedule::from(RULES);
-        random_schedule(rng).into_iter().filter(|_| seed % 2 == 1).for_each(|period| schedule.change(period));
-        let (gaps, commits_late_steps) = (Vec::new(), seed % 3 == 0);
-        let run =
-            Run { schedule, step: 250 * MS, stalls, gaps, fails_after, budget_bytes, commits_late_steps };
+        let (sightings, run) = unruly(seed);
         let ((records, sums), (right, _)) = (run.play(&sightings), run.without_stalls(&sightings));
         assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
         assert_eq!(sums.totals(), Sums::of(&records).totals(), "seed {seed}");
