@@ -385,3 +385,34 @@ fn a_syn_acks_late_copy_may_follow_the_servers_acknowledgement_of_data() {
     let sent = dressed(after_handshake(rest), Headers::Timestamps);
     assert_copies_vanish(&sent, &Vec::from_iter(sent.iter().map(|own| own.later(45.0))), "45 ms");
 }
+
+#[test]
+fn a_bare_retransmission_amid_a_late_mirrors_first_copies_leaves_the_rest_of_them_copies() {
+    // The SYN's copy shows the mirror at 44 ms, when 20 segments have passed.
+    let segments = (0..30).map(|index| data(24.5 + f64::from(index), index));
+    let opening = [client(0.0, "S", 999, 0, 0), client(10.0, "A", 1_000, 5_000, 0)];
+    let early_acks = [server(5.0, "SA", 4_999, 1_000, 0), ack(30.0, 2)];
+    for (resent, answers) in [(20, &[][..]), (23, &[]), (23, &early_acks)] {
+        let own = opening.into_iter().chain(segments.clone()).chain([data(72.0, resent)]);
+        let mirrored = own.flat_map(|own| [own, own.later(44.0)]);
+        let c2s = record(&Vec::from_iter(mirrored.chain(answers.iter().copied()))).c2s;
+        assert_eq!((c2s.packets, c2s.retransmissions), (33, Some(1)), "{resent} {}", answers.len());
+    }
+}
+
+#[test]
+fn a_bare_retransmission_that_overtakes_its_originals_late_copy_is_not_needless() {
+    let counted = |rest: &[Sighting]| {
+        let flights = [data(100.0, 0), ack(110.0, 1), data(200.0, 1), data(200.1, 2)];
+        let sent = after_handshake(flights.into_iter().chain(rest.iter().copied()));
+        let mirrored = sent.iter().flat_map(|own| [own.at(A), own.at(A).later(37.0)]);
+        outcome(&record(&Vec::from_iter(mirrored)).c2s)
+    };
+    let asks = ack(205.0, 1).sacking(1_200, 1_300, Marks::default());
+    assert_eq!(counted(&[asks, data(227.0, 1), ack(232.0, 3)]), [Some(1), Some(0), Some(1)]);
+    let pushed = client(227.0, "PA", 1_100, 5_000, 100);
+    assert_eq!(counted(&[asks, pushed, ack(232.0, 3)]), [Some(1), Some(0), Some(1)]);
+    assert_eq!(counted(&[ack(205.0, 3), data(227.0, 1)]), [Some(1), Some(1), Some(0)]);
+    let then_needless = [asks, data(227.0, 1), ack(232.0, 3), data(500.0, 2)];
+    assert_eq!(counted(&then_needless), [Some(2), Some(1), Some(1)]);
+}

@@ -114,7 +114,13 @@ impl HalfConnection {
     ) -> (Observation, bool) {
         let (tap, ttl) = (vantages.list[at].tap, vantages.list[at].ttl);
         let may_be_copy = vantages.may_be_old_packet(at, segment, self, context);
-        let context = &SegmentContext { may_be_copy, ..*context };
+        let is_on_time = !vantages.duplicates.as_ref().is_some_and(|filter| filter.may_have_swapped());
+        let context = &SegmentContext {
+            may_be_copy,
+            ack_is_timely: context.ack_is_timely && is_on_time,
+            is_acked_here: context.is_acked_here && is_on_time,
+            ..*context
+        };
         // A vantage that is alone keeps no stream of its own: the direction's is the same.
         if vantages.active().count() == 1 {
             if vantages.list[at].active {
