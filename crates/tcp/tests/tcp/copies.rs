@@ -413,6 +413,8 @@ fn a_bare_retransmission_that_overtakes_its_originals_late_copy_is_not_needless(
     let pushed = client(227.0, "PA", 1_100, 5_000, 100);
     assert_eq!(counted(&[asks, pushed, ack(232.0, 3)]), [Some(1), Some(0), Some(1)]);
     assert_eq!(counted(&[ack(205.0, 3), data(227.0, 1)]), [Some(1), Some(1), Some(0)]);
+    let twice_acked = [ack(205.0, 3), ack(206.0, 3), data(227.0, 1)];
+    assert_eq!(counted(&twice_acked), [Some(1), Some(1), Some(0)]);
     let then_needless = [asks, data(227.0, 1), ack(232.0, 3), data(500.0, 2)];
     assert_eq!(counted(&then_needless), [Some(2), Some(1), Some(1)]);
 }
