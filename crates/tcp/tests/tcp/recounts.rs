@@ -146,12 +146,14 @@ fn a_ttl_that_changes_by_one_changes_no_count() {
     assert_bounds(Scene::TtlChangeByOne, [[0, 0]; 3]);
 }
 
-/// No record may be wrong, and with clocks within 3 ms none may be marked.
+/// No record may be wrong. With clocks within 3 ms none may be marked, and with a far one few.
 #[track_caller]
 fn assert_right(scene: Scene) {
     assert_bounds(scene, [[0, 0]; 3]);
     let bare = Stack { has_ids: false, has_timestamps: false };
     assert!((0..UPLOADS).all(|seed| is_wrong(scene, seed, bare, false).is_some()), "a record is marked");
+    let marked = (0..UPLOADS).filter(|&seed| is_wrong(scene, seed, bare, true).is_none()).count();
+    assert!(marked <= 5, "{marked} are marked under a far clock");
 }
 
 #[test]
