@@ -30,10 +30,36 @@ With seed 9991, 6678324b was run on four of the five failing rows of captures. I
 | `bytes` behind a merging tap, seed 9911 | A bare retry came 0.4 ms after its original, as a mirror's copy would | Stays |
 | Spraying: `reordered` | 0.8.0 had a null under a wrong clock, and the figure can miss a held segment | Stays |
 | Spraying: mean RTT, seed 9983 | 24 uploads bound only one of two wrong clocks | Stays |
-| Late copies, seed 9991 | One direction has 68 retransmissions for 13, and one 133 needless ones for none | **Open, and not traced** |
+| Late copies, seed 9991 | One direction has 68 retransmissions for 13, and one 133 needless ones for none | [Mended](#bare-retransmissions-behind-a-late-mirror): 13, and 1 |
 | `unclassified` under spraying; 0 to 4 more records that are unusable or `unwatched` | | Not traced |
 
 To call the order sure where one branch always trails would pass `newly null`. It was not built: a segment that is held on the shorter branch then goes unseen.
+
+## Bare retransmissions behind a late mirror
+
+Both connections have neither IP IDs nor timestamps, and a round trip that is shorter than the copies' delay. So a retransmission comes before its original's copy, and looks like it.
+
+| Cause | Cure |
+|---|---|
+| 68 for 13. A mirror is found at its first copy, and the packets before that are in no list. The first match in the list ended the wait for their copies, unless an ACK had asked for that segment. This tap sees no ACKs, so a retransmission ended it, and 55 copies were counted. 0.8.0 always waited 50 ms | A bare match ends the wait only if ACKs are seen, and it is the first listed packet, since copies keep their order |
+| 133 for 0. The retransmissions lack their originals' PSH, so they were matched by their bytes, as merged frames are. A later copy was then counted in their place, after the ACK. 0.8.0 gives 133 too if one tap's clock is moved by 10 ms: a wrong clock had hidden it | A bare frame that was asked for, with the same bounds and other headers, is no copy |
+| The same, where the headers are equal | After an early match of unacknowledged bytes, an ACK proves no repeat needless for the time of a copy. By itself, `spurious` of generated traffic fell from 355 to 317 |
+
+The errors in the `LateMirror` rows, as 0.8.0, before and after. With seed 9991 all their cells now pass, and no other mirror's row has changed.
+
+| Row | `retransmissions` | `spurious` | `lost after` | `unclassified` | Counts spoiled; mended |
+|---|--:|--:|--:|--:|--:|
+| Captures, seed 9991 | 696, 860, 584 | 2892, 2045, 1955 | 782, 424, 404 | 2291, 1636, 1638 | 2; 57 |
+| Generated, seed 9991 | 1452, 1443, 1443 | 354, 355, 171 | 108, 98, 51 | 570 | 0; 24 |
+| The same, with 25 ms of skew | 1497, 1467, 1467 | 232, 369, 186 | 111, 101, 60 | 583 | 1; 22 |
+| Generated, seed 4242, without 0.8.0 | 1586 | 298, 186 | 136, 44 | 604, 605 | 3; 25 |
+
+Two of the last row's three spoiled counts now equal what the same traffic gives without copies. The other spoiled counts were not traced, nor was the 1 that is left of 133.
+
+The third cure first held for acknowledged bytes too, and turned 24 needless retransmissions of one connection into `unclassified`.
+To take every early match for a retransmission was not built: a mirror whose delay falls would then add retransmissions.
+
+**Open.** A retransmission with other bounds than its originals looks like their merged copies, so a later copy is still counted in its place.
 
 ## Moves and layers under far clocks
 
