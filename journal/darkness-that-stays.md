@@ -66,6 +66,21 @@ And it sampled every so-manyth packet of the tap, which costs nothing in the loo
 The count comes 3 to 8 s after the loss. In `analyze`, a SYN that was retried after 16 s closed in that time, with no mark for its lost try. A late gap would have left the tap out of two minutes of every report, and printed records
 have no reader to join it. So `analyze` keeps back its records for 6 s or until the count.
 
+## An outage beside asymmetric connections
+A tester, a model, cut one direction of a link for 50 s, and the tap behind it was called missing. Only the tap asked whether connections go on, and its asymmetric ones did.
+The shards then counted every stalled connection as one that lacks the direction. Without asymmetric connections the tap tells of no loss, so the earlier tests passed.
+
+| Option | Verdict |
+|---|---|
+| Many failed handshakes clear the tap | A scan would hide a failed mirror. Reasoned |
+| Leave stalled connections out of the count | The asymmetric ones then end the inquiry, and a mirror that stays without the direction is never found. A test shows it |
+| **That, and count again, at most 8 s apart, for as long as the tap lacks the direction** | A gap begins with the last count that found nothing |
+
+A connection is stalled if its handshake is pending, or a side has repeated the byte that the other waits for. The rule for a part of a tap is unchanged.
+
+`analyze` read four captures of real Linux TCP at six taps, each with an outage. One had the false gap before, and none has now. In 16 variants a mirror also lost a direction, before or during the outage.
+The gap was found in 12 before, and in 15 now. In the last, the stalled connections did not reach the tap, so the inquiry seems to have ended as for a change of route. No live cluster was run, and the repeated counts were not timed.
+
 ## Cost
 `tap_speed` on an AMD EPYC with no steal time, three alternating runs each of a2bd5dce and 0f944a8d. Medians and worst runs, in ns a packet:
 

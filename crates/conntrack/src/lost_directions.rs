@@ -3,6 +3,9 @@
 //! Then another tap shows it. If none does, the mirror may have failed, and that time is a gap of the tap. One shard may
 //! have too few of the tap's connections to tell, so all the shards of a process count them together. They count again
 //! at growing intervals, until the direction has shown elsewhere.
+//!
+//! Endpoints go on without a mirror, but stall before a dead link. Stalled connections thus say nothing of the mirror,
+//! and where there are many, the shards count for as long as the tap lacks the direction.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -68,6 +71,8 @@ pub struct Whereabouts {
     nowhere: u32,
     /// New connections that the tap shows both ways after all.
     here: u32,
+    /// Those whose endpoints are themselves waiting for a packet. They are in none of the above.
+    stalled: u32,
     /// Those that it showed both ways until the loss, and which have ended with nothing missing or have not.
     ended: u32,
     broken: u32,
@@ -84,6 +89,8 @@ struct Inquiry {
     /// `None` once the direction has shown elsewhere, or was not lost.
     count: Option<Count>,
     gap: Option<Gap>,
+    /// A count has found many connections stalled. The mirror may yet stay without the direction when they go on.
+    has_outage: bool,
 }
 
 struct Count {
@@ -98,6 +105,8 @@ enum Finding {
     Found,
     Lost,
     Unsure,
+    /// No connection too many lacks it so far, but there is an outage or has been.
+    Blocked,
 }
 
 struct Gap {
@@ -129,6 +138,7 @@ impl LostDirections {
             part: PartHistory::default(),
             count: Some(Count::new(start.saturating_add(from), start.saturating_add(due))),
             gap: None,
+            has_outage: false,
         });
         inquiry.span.end = inquiry.span.end.max(lost.span.end);
     }
@@ -140,7 +150,7 @@ impl LostDirections {
 
     /// No gap will be found to begin before this time, once the taps have told all that they know at `position`.
     pub fn undecided_from(&self, position: CaptureTime) -> CaptureTime {
-        let open = self.0.values().filter(|inquiry| inquiry.count.is_some() && inquiry.gap.is_none());
+        let open = self.0.values().filter(|inquiry| inquiry.next_count().is_some() && inquiry.gap.is_none());
         let earliest = open.map(|inquiry| inquiry.span.start).fold(position.saturating_sub(UNTOLD), Ord::min);
         earliest.max(position.saturating_sub(REACH))
     }
@@ -175,7 +185,7 @@ impl LostDirections {
         let age = position.saturating_since(inquiry.span.start);
         let (is_complete, has_gap) = (count.answers.len() >= shards, inquiry.gap.is_some());
         let finding = match inquiry.both_ways_percent {
-            Some(percent) => count.finding(percent.into(), age, is_complete, has_gap),
+            Some(percent) => count.finding(percent.into(), age, is_complete, has_gap, inquiry.has_outage),
             None if !is_complete => None,
             None => {
                 let mut sum = PartCount::default();
@@ -194,6 +204,12 @@ impl LostDirections {
             }
         };
         let Some(finding) = finding else { return };
+        if finding == Finding::Blocked {
+            let wait = (position.saturating_since(question.since) / 2).min(PATIENCE);
+            (inquiry.span.start, inquiry.has_outage) = (count.from, true);
+            inquiry.count = Some(Count::new(position, position.saturating_add(wait)));
+            return;
+        }
         let (is_found, is_lost) = (finding == Finding::Found, finding == Finding::Lost);
         // A count that decides nothing is repeated for a longer time. Its start tells each count's answers from the last's.
         let from = if is_found || is_lost { position } else { count.from + MICROSECOND };
@@ -228,7 +244,9 @@ impl LostDirections {
 impl Inquiry {
     /// There is none for a time in which the tap had both ways again.
     fn next_count(&self) -> Option<&Count> {
-        self.count.as_ref().filter(|count| self.gap.is_none() || count.from < self.span.end)
+        self.count
+            .as_ref()
+            .filter(|count| (self.gap.is_none() && !self.has_outage) || count.from < self.span.end)
     }
 }
 
@@ -238,10 +256,17 @@ impl Count {
     }
 
     /// For a whole tap, which showed so many `percent` of its connections both ways. `None` while it needs more answers.
-    fn finding(&self, percent: u32, age: Micros, is_complete: bool, has_gap: bool) -> Option<Finding> {
+    fn finding(
+        &self,
+        percent: u32,
+        age: Micros,
+        is_complete: bool,
+        has_gap: bool,
+        had_outage: bool,
+    ) -> Option<Finding> {
         let sum = |part: fn(&Whereabouts) -> u32| self.answers.values().map(part).sum::<u32>();
         // A return after a short loss must not make up for it.
-        let here = if has_gap { sum(|answer| answer.here) } else { 0 };
+        let here = if has_gap || had_outage { sum(|answer| answer.here) } else { 0 };
         let nowhere = sum(|answer| answer.nowhere);
         let all = nowhere + here + sum(|answer| answer.elsewhere);
         // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
@@ -257,8 +282,12 @@ impl Count {
             && earlier_nowhere >= SURE
             && 2 * u64::from(nowhere) * u64::from(earlier) <= 3 * u64::from(earlier_nowhere) * u64::from(all);
         let is_sure = nowhere >= SURE || (age >= PATIENCE && nowhere >= FEW.min(all));
+        let has_outage = !has_gap && (had_outage || sum(|answer| answer.stalled) >= FEW.max(allowed));
         Some(match () {
-            _ if (nowhere <= allowed && allowed >= SURE) || (is_as_before && !has_gap) => Finding::Found,
+            _ if nowhere <= allowed && has_outage => Finding::Blocked,
+            _ if (nowhere <= allowed && allowed >= SURE) || (is_as_before && !has_gap && !has_outage) => {
+                Finding::Found
+            }
             _ if nowhere > allowed && is_sure => Finding::Lost,
             _ => Finding::Unsure,
         })
@@ -274,11 +303,12 @@ impl Tracker {
                 Whereabouts { part: self.count_for(question, part), ..Whereabouts::default() },
             );
         }
-        let (mut cursor, mut answer) = (ScanCursor::default(), Answer(question, Whereabouts::default()));
+        let (mut cursor, mut answer) =
+            (ScanCursor::default(), Answer { question, found: Whereabouts::default(), is_stalled: false });
         while !self.inspect(&mut cursor, &mut answer)
-            && answer.1.elsewhere + answer.1.nowhere + answer.1.here < PLENTY
+            && answer.found.elsewhere + answer.found.nowhere + answer.found.here < PLENTY
         {}
-        (question, answer.1)
+        (question, answer.found)
     }
 
     fn count_for(&mut self, Question { tap, since, from, .. }: Question, part: PartQuestion) -> PartCount {
@@ -340,17 +370,32 @@ impl Inspector for PartAnswer {
     }
 }
 
-struct Answer(Question, Whereabouts);
+struct Answer {
+    question: Question,
+    found: Whereabouts,
+    /// Of the connection that is taken next.
+    is_stalled: bool,
+}
 
 impl Inspector for Answer {
     fn wants(&self, _: &FlowKey) -> bool {
         true
     }
 
+    fn look_at(&mut self, connection: &Connection) {
+        self.is_stalled = connection.is_stalled();
+    }
+
     fn take(&mut self, _: (FlowKey, u8), record: Record) {
-        let (Answer(Question { tap, since, from, .. }, found), Record { c2s, s2c, .. }) = (self, &record);
+        let Answer { question: Question { tap, since, from, .. }, found, is_stalled } = self;
+        let Record { c2s, s2c, .. } = &record;
+        let is_stalled = std::mem::take(is_stalled) || record.handshake.is_pending();
         let is_here = |side: &Direction| side.taps.contains(tap);
-        if is_stray(&record) || !(is_here(c2s) || is_here(s2c)) {
+        if !(is_here(c2s) || is_here(s2c)) {
+            return;
+        }
+        if is_stray(&record) {
+            found.stalled += u32::from(is_stalled && c2s.packets > 1 && record.last_seen >= *from);
             return;
         }
         // A tap in series with this one has always shown the lost direction. One that shares its packets may have all now.
@@ -372,6 +417,7 @@ impl Inspector for Answer {
         }
         *match () {
             _ if record.last_seen < *from => return,
+            _ if is_stalled => &mut found.stalled,
             _ if is_elsewhere => &mut found.elsewhere,
             _ if is_new && has_both && !record.lacks_bytes() => &mut found.here,
             _ => &mut found.nowhere,

@@ -163,6 +163,87 @@ fn requests_of_several_segments_before_a_dead_link_make_no_gap() {
     assert!(!has_gap(&run(&[&sorted(&[&during(&frames, 0..CHANGE_S), &shifted(&requests, -60 * SECOND)])])));
 }
 
+/// The taps before and behind a link that drops the servers' packets for 20 s, and a tap with the replies of other
+/// connections, whose requests pass those two.
+fn taps_around_an_outage() -> [Vec<Frame>; 3] {
+    let dead_us = START_US + CHANGE_S * SECOND..START_US + (CHANGE_S + 20) * SECOND;
+    let (mut before, mut behind, mut other) = (Vec::new(), Vec::new(), Vec::new());
+    for at in 0..2000 {
+        let (requests, replies) = split(&download(40_000 + at, i64::from(at) * 50_000, 3, 1000));
+        before.extend(shifted(&requests, 50));
+        behind.extend(requests);
+        other.extend(replies);
+        let mut frames = download(20_000 + at, i64::from(at) * 50_000, 20, 100_000);
+        if let Some(cut) =
+            frames.iter().position(|frame| !frame.is_clients && dead_us.contains(&frame.time_us))
+        {
+            let lost = frames.drain(cut..).next().unwrap();
+            for count in 0..4 {
+                let mut again = shifted(std::slice::from_ref(&lost), ((1 << count) - 1) * SECOND);
+                again[0].data[18] = count;
+                before.extend(again);
+                if let [syn] = &frames[..1]
+                    && cut == 1
+                    && count > 0
+                {
+                    let mut again = shifted(std::slice::from_ref(syn), ((1 << count) - 1) * SECOND);
+                    again[0].data[18] = count;
+                    frames.extend(again);
+                }
+            }
+        }
+        before.extend(
+            frames.iter().flat_map(|frame| {
+                shifted(std::slice::from_ref(frame), if frame.is_clients { 50 } else { -50 })
+            }),
+        );
+        behind.extend(frames);
+    }
+    [before, behind, other].map(|frames| sorted(&[&frames]))
+}
+
+#[test]
+fn an_outage_of_one_direction_is_no_gap_although_asymmetric_connections_go_on() {
+    let [before, behind, other] = taps_around_an_outage();
+    let found = run(&[&before, &behind, &other]);
+    assert!(!has_gap(&found), "the outage is a gap");
+    assert!(found.records.iter().filter(|record| record.handshake.is_pending()).count() >= 400);
+}
+
+#[test]
+fn a_direction_that_a_mirror_does_not_show_again_after_an_outage_is_a_gap() {
+    let [before, behind, other] = taps_around_an_outage();
+    let whole = [&before[..], &behind, &other];
+    assert_loss_is_marked(&[&before, &lose(&behind, |frame| !frame.is_clients).0, &other], &whole);
+    let kept = lose(&before, |frame| !frame.is_clients && changed_at_us(frame) > 5 * SECOND).0;
+    assert_loss_is_marked(&[&kept, &behind, &other], &whole);
+}
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn a_direction_that_moves_away_and_comes_back_to_a_failed_mirror_is_a_gap() {
+    let [frames, ..] = loads();
+    let (kept, lost) = lose(&frames, |frame| !frame.is_clients);
+    let (moved, back) = (during(&lost, CHANGE_S..60), during(&lost, 60..99));
+    let steady = download(9, 0, 800, 100_000);
+    let other = sorted(&[&moved, &steady]);
+    assert_loss_is_marked(&[&kept, &other], &[&sorted(&[&kept, &back]), &other]);
+}
+
+#[test]
+fn handshakes_that_fail_hide_no_lost_direction() {
+    let failed = |at: u16| download(40_000 + at, i64::from(at) * 10_000, 1, 1).into_iter().take(2);
+    let failed = Vec::from_iter((0..8000).flat_map(failed));
+    for frames in loads() {
+        let frames = sorted(&[&frames, &failed]);
+        let in_series = shifted(&frames, 50);
+        for is_clients in [false, true] {
+            let kept = lose(&frames, |frame| frame.is_clients == is_clients).0;
+            assert_loss_is_marked(&[&kept, &in_series], &[&frames, &in_series]);
+        }
+    }
+}
+
 #[test]
 fn one_connection_and_brief_returns_hide_no_lost_direction() {
     let ([frames, ..], long) = (loads(), download(50_000, 0, 800, 100_000));

@@ -41,6 +41,15 @@ impl Connection {
         Some(sender.stream.next.later(ack) - ack)
     }
 
+    /// Whether a side has repeated the very byte that the other is still waiting for.
+    pub fn is_stalled(&self) -> bool {
+        let Ok(full) = self.full() else { return false };
+        [Side::Low, Side::High].into_iter().any(|side| {
+            let (HalfConnection { stream, .. }, peer) = full.pair(side);
+            peer.highest_ack().is_some_and(|ack| stream.next.is_after(ack) && stream.has_resent_byte(ack))
+        })
+    }
+
     /// Whether a segment of its handshake could still resume it.
     pub fn may_retry_handshake(&self) -> bool {
         self.full().map_or(true, |full| {
