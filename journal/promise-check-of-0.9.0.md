@@ -1,6 +1,6 @@
 # The promises on the way to 0.9.0
 
-A model that wrote none of the code checked two release builds: **A** is 6678324b, and **B** is 7f52e366. Later commits were not checked. The checker is not in this repository.
+A model that wrote none of the code checked two release builds: **A** is 6678324b, and **B** is 7f52e366. A second one [reviewed the checks](#review-of-the-changed-checks), and ran them on [the release candidate](#the-release-candidate). The checker is not in this repository.
 
 No acknowledged packet was lost or doubled, and no whole record was wrong. The [finds](#finds) are in health, `status` and `report taps`.
 
@@ -100,3 +100,54 @@ On A, 167 of 187 pass as they are, among them 77 of the 81 from before 0.7.0.
 | They pass with ClickHouse 25.8's engine, with a Debian root, or on a disk in memory | 3 |
 
 Two adapted copies failed once: the mock still offered too old a Fetch, and an agent took 4 s to start on busy cores. One script that needs a planted panic was not run.
+
+## Review of the changed checks
+
+A second model, which wrote neither the code nor these checks, read every check that changed between A and 33f59ef3.
+
+| Check | Verdict |
+|---|---|
+| The verifier joins halves | As strict. It joins only records with `tap_behind`, of which one is `one_way` and ends at exactly the number where the other's piece begins |
+| The simulator's stalled pipe overflows only once it holds a frame | It loses fewer frames, and rightly: an empty buffer cannot overflow. On a busy link nothing changes |
+| Four `should_panic` tests are gone | Their assertions are now in tests that pass. New tests that expect to fail are listed as known issues |
+| `recounts.rs` | Stricter on wrong counts. **Looser** in that a connection may split into partial records, and nothing bounded how many are marked with bare headers and a far clock. It now allows 5 of 300 |
+| Other existing tests; the fault test, the accuracy gate and CI's scripts | As strict; unchanged |
+| 14 adapted scripts of earlier bugs | As strict about their bugs. Two no longer require that a search exits with 0. One now runs with `--outage-size 0`, and one takes the least budget from the node itself |
+| The histories' concessions | Within the manual, but for three that are now tighter, and the one for clocks. The plan `budget` got more room after it had failed, and the guide now asks for that room |
+
+The three were these. Halves that began before the capture were excused, and are now joined by the manual's rule. Lateness was not judged under changed timeouts, and now has the longest one plus 12 s.
+A reader could fail in any way during several faults, and must now say that files are overdue.
+
+The manual went from 60,000 to 34,000 words meanwhile. None of the promises above vanished. Promise 2 now also excuses slow reads and round trips near 300 ms, promise 4 has two exceptions, and a corrected clock has no error in `report taps`.
+Five limits were put back. The worst loss was that links needed only "over twice" their rate, although twice had made records late. The README denied unmarked wrong records, which the known issues list.
+
+## The release candidate
+
+The second model ran 42 histories on 33f59ef3, once, with the tightened checker and new seeds. Sixteen at a time shared 12 cores, with 1 to 49% idle time and at most 0.1% steal time.
+They had 274 M acknowledged packets and 12.1 M records. **No acknowledged packet was lost or doubled, and no whole record was shown to be wrong. 35 histories passed, and 7 failed.** None was run again.
+
+Seeds are given less 10,637,600. These passed: long 1, big 2, edge 4, disks 7, wild 8, narrow 10, tapadmin 13, smallbuf 14, late 15 and 16, gaps 17, sites 18, sink 19, stalls 20, takeovers 21, lagkill 22, flap 23, nodes 24,
+nodepair 25, copies3 26, outage 27 and 28, budget 29, sinkburst 30, packets 31, nat 32, natlate 33, ipfix 34, latepause 35, lategap 36, burst 38, sitelink 39, rosink 40, stutter 41 and none 42.
+
+| Failed | What happened | Whose fault |
+|---|---|---|
+| longev 3 | Nodes took 81 to 83 MiB of a budget of 79 | The product's, and known |
+| mid 5, stallsonly 6, longlag 11, clocks 37 | The check wants offsets with an error from `report taps`, and a corrected clock no longer has one | The checker's. So those rows were not judged |
+| mid 5, read by hand | `report taps` had two clocks 35 ms apart, for a true 0.5. `status` was right at the end. The likely cause is that a correction of zero is not written, so that an earlier one stays. In clocks 37 all rows were within 4 ms | The product's, and now a known issue |
+| longlag 11 | In 2 of 112 samples, 7 s after the start, `status` had two clocks 71.5 ± 0.2 ms apart, for a true 78 | The product's, and in the same known issue |
+| members 12 | One search by `connections` lacked 210 connections and exited with 0. Only one tap had seen them, in a stall that had ended 5 s before. Nodes were failing, and `status` still showed its debt 1.3 s before the search | The check allows 4 s to pay a debt. The manual now says that the list lacks these |
+| chaos 9 | 12,607 whole records differ from the fault-free run's, and 78,032 are whole soon after a gap | The checker's. The plan had shortened `idle-timeout` and set `resume-window` to 0, and the fault-free run keeps the defaults |
+
+For chaos 9, `analyze` read the same traffic with an `idle-timeout` of 4 s. All 136,107 whole records that lay within the first time with that setting equalled its own, although 937 of them differ from the fault-free run's.
+The records of other times were not compared in that way. The first whole connection after the gaps began as the window became 0.
+
+Every promise in [the table](#the-promises) was covered, and so were these. The new checks have no planted faults.
+
+| New promise | Result |
+|---|---|
+| `report routes` adds up to the established connections | It equalled `report loss --established` in all 40 histories without a NAT, and the joined rows in those with under 400,000 records |
+| `report changes` names no link for a node's fault or a stall | It listed nothing in 25 histories. They are only minutes long, so a small false rise would not show |
+| `/health/data` answers 503 while a tap owes time | All 732 answers did that came 13 s or more into a stall. With no fault it answered 200 |
+| Halves count once | No history had any. The script of that bug, which failed on A, passes. One connection on 668,000 endpoints with late packets counted twice, as the manual allows |
+
+What was not covered above still is not, but for health and those two reports. Nor are `connections` behind a NAT, and the deadline on overloaded links.
