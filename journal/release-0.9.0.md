@@ -1,5 +1,34 @@
 # The checks and figures of 0.9.0
 
+## Speed, bytes and memory
+
+An otherwise idle virtual Zen 3 of 32 cores ran each pair of builds in turn, three times, with every answer checked. `bench --wire` ran both on the new build's rig, by `--program`. The baseline has no live agent that the rig could run.
+The host kept the machine waiting for 1 to 16 CPU-seconds in each run of two minutes.
+
+| | 0.8.0, 167ff947 | 33f59ef3 | Ratio of medians |
+|---|---|---|--:|
+| `bench --wire`, M packets per CPU-second | 0.437, 0.431, 0.433 | 2.11, 1.91, 2.10 | **4.86** |
+| the kernel's capture, ns a packet | 1,810, 1,837, 1,826 | 159, 179, 161 | 0.09 |
+| agents | 278, 282, 279 | 118, 128, 120 | 0.43 |
+| nodes | 184, 186, 186 | 190, 211, 188 | 1.02 |
+| `bench`, M packets per CPU-second | 5.04, 4.87, 4.58 | 4.70, 4.14, 4.27 | **0.88** |
+| wire bytes a packet | 3.93 | 3.95 | 1.01 |
+| commit bytes a packet | 1.62 | 1.88 | 1.16 |
+| bytes a connection, in tables | 270 | 329 | 1.22 |
+| resident | 450, 467, 446 | 588, 552, 584 | 1.30 |
+
+The goal was seven times from the wire, and is missed. The kernel, the agents and the nodes now take 34, 25 and 40%. Without a capture this release is slower than the last.
+
+On another such machine, whose host took under 1 CPU-second a run:
+
+| `bench` | The baseline, f8d0d2a | a44d5efa | Ratio of medians |
+|---|---|---|--:|
+| M packets per CPU-second | 2.80, 2.74, 2.81 | 4.06, 4.32, 4.22 | 1.51 |
+| wire bytes a packet | 11.14 | 3.95 | 0.35 |
+| commit bytes a packet | 2.90 | 1.88 | 0.65 |
+| bytes a connection, in tables | 218 | 329, 326, 329 | 1.51 |
+| resident | 463, 468, 472 | 567, 556, 544 | 1.19 |
+
 ## Other traffic, files and memory, beside 0.8.0
 
 [`all.sh`](experiments/figures/all.sh) ran with seed 70417 on an otherwise idle virtual Zen 3 of 32 cores, for 167ff947 and 26c0cd2b in turn. The host kept the machine waiting for 3 to 29 CPU-seconds in each run of two minutes.
@@ -31,6 +60,6 @@
 
 **The worst gaps are at connections that several taps see.** The [ledger](identity.md) opens at a handshake or a join, and a short or slow connection never gets past it.
 In the run with slow connections, 78% of the directions with vantages had one open, of about 770 bytes, and a profile of `nat` puts the excess in the general path, to which a ledger sends every packet.
-Giving its lanes and layers no spare room took the heap from 332 to 295 bytes a connection there, and from 292 to 277 in `full`, by the `cost` example. To close a ledger sooner would change counts, and was not tried.
+Giving its lanes and layers no spare room took the heap from 332 to 295 bytes a connection there, and from 292 to 277 in `full`, by the `cost` example. The manual's 620 bytes are the 660 above less that saving, and were not measured on a node. To close a ledger sooner would change counts, and was not tried.
 
 The `whole` files are read a second time, to their ends, for the [clocks](one-clock-estimator.md): 818 files were opened for 700, and the samples of the clocks' sieve tripled.
