@@ -78,12 +78,16 @@ async fn lead(shared: NodeSink, node: Handle, own: Retention) {
                 }
             }
             tokio::time::sleep(UPKEEP_INTERVAL).await;
+            let was_held_back = expirer.retention != own;
             if Instant::now() >= next_sweep
                 && leading().await.is_some()
                 && let Some(starts) = starts(&node).await
                 && deleting.note(sweep(&shared, &sink, &mut expirer, own, starts, present).await).is_some()
             {
-                next_sweep = Instant::now() + SWEEP_INTERVAL;
+                // A node that has just started announces its periods within seconds, so the next turn tries once more.
+                if was_held_back || expirer.retention == own {
+                    next_sweep = Instant::now() + SWEEP_INTERVAL;
+                }
             }
             shared.note_retention(deleting.failing && own != Retention::default());
         };
