@@ -1,5 +1,37 @@
 # The checks and figures of 0.9.0
 
+## The checks
+
+All ran on 33f59ef3, on one busy machine of 32 cores, unless noted. The only later change to the programs is b057f9a0, the retry of a sweep. Models ran them.
+
+| Check | Result |
+|---|---|
+| [The promises](promise-check-of-0.9.0.md#the-release-candidate), independently | 35 of 42 histories passed. None of 274 M acknowledged packets was lost or doubled |
+| The fault test, 14 scenarios at a time | **137 of 138.** `shipper-killed` waited in vain for expired files to go. The new leader swept 2 s after its predecessor's restart, before that had announced its periods, and then waited ten minutes. b057f9a0 tries again at the next turn, and passes the three shippers' scenarios. Whether they met that race again is not known |
+| 1,250 new seeds of each of the eight families, from 843,000 on in each | **9,994 of 10,000**; see below |
+| Seeds 8,810,000 on, which by mistake are all of the eighth family | 10,000 of 10,000 |
+| The four large models of the boot rule, whose crate has not changed since 6678324b | All pass, in 319 s |
+| The reproductions of earlier bugs | 187 of 201. Twelve of the failures are outdated scripts, whose adapted copies are among those that pass. Two are known issues: slow reads in a failover, and four of five voters |
+| The scripted cases | 301 of 301 |
+| [The accuracy gate](gate-against-0.8.0.md), seed 9991, to which the late mirror's cure was tuned | **7 of 361 cells fail** |
+| `scripts/upgrades.py` from ea96e91, 0209a84, 80ce08a3, de92340c and 167ff947 | All ten clusters pass |
+| [A live upgrade by the manual](reading-the-manual.md), twice, to 02860f61 and 77266b0b | The sightings equal the kernel's counts, and no record became partial |
+| `demo` from the .deb under systemd, and after `cargo install --git`, outside the checkout, with b057f9a0 | Both pass |
+
+| Seed | Violation | What is known |
+|---|---|---|
+| 843033 | A minute has 13 `lost_between_taps`, not 11 | A node's death and a very late tap. Not traced |
+| 843160 | A key has 2 sightings, not 3 | All nodes lost power, and a stalled agent was replaced. It passes without the demand that disks deliver, so the slice was never acknowledged. The record is `tap_gap` |
+| 843189 | A partial record is not among the reference's | Only its `ending` differs, `idle` for `end_of_feed`, as a tap stalls over the feeds' end. It may be the checker's fault, and has no test |
+| 1844236 | A tap is given up without need | Not traced |
+| 4843144 | A packet is in the wrong one of two connections | Not traced |
+| 6843791 | A record is `tap_behind` without need | Not traced. The known issues have that kind |
+
+The first four also fail on a build of about an hour before, and no earlier one was tried.
+
+Two whole test runs came before the checks. At e7522f16 four tests failed. `analyze` left its minutes without roll-ups, a console test expected a refusal that had gone, and [a tap was blamed for narrow links](counting-late.md#who-is-blamed-for-narrow-links).
+In the fourth, one of a SYN burst's two survivors had all shards, at a load average of 140; that was not traced. At a44d5efa one test failed, [for a null round trip](known-bugs.md#seen-once-or-suspected).
+
 ## Speed, bytes and memory
 
 An otherwise idle virtual Zen 3 of 32 cores ran each pair of builds in turn, three times, with every answer checked. `bench --wire` ran both on the new build's rig, by `--program`. The baseline has no live agent that the rig could run.

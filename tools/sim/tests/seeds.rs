@@ -186,6 +186,30 @@ fn the_rarest_seed_marks_no_record_without_need() {
 }
 
 #[test]
+#[should_panic(expected = "lost_between_taps")]
+fn a_minutes_loss_is_booked_rightly_after_a_very_late_tap() {
+    check([843_033].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "sightings, not")]
+fn what_a_stalled_agent_has_on_its_disk_is_sent_by_the_one_that_replaces_it_in_an_outage() {
+    check([843_160].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "are not the connections")]
+fn late_packets_go_to_the_right_one_of_two_connections_on_a_key() {
+    check([4_843_144].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "NeedlessGiveUp")]
+fn no_tap_is_given_up_just_after_it_has_registered() {
+    check([1_844_236].into_iter());
+}
+
+#[test]
 fn no_round_trip_is_null_while_the_taps_clocks_stand_still() {
     check([7_650_638, 7_650_639, 3_640_117].into_iter());
 }
