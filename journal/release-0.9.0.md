@@ -32,6 +32,10 @@ The first four also fail on a build of about an hour before, and no earlier one 
 Two whole test runs came before the checks. At e7522f16 four tests failed. `analyze` left its minutes without roll-ups, a console test expected a refusal that had gone, and [a tap was blamed for narrow links](counting-late.md#who-is-blamed-for-narrow-links).
 In the fourth, one of a SYN burst's two survivors had all shards, at a load average of 140; that was not traced. At a44d5efa one test failed, [for a null round trip](known-bugs.md#seen-once-or-suspected).
 
+CI passed on 9032ccd5. On 4658554c it ran at a low priority beside that run, and `takeovers_on_a_busy_port_count_every_frame_once_and_leave_no_partial_record_through_xdp` failed: an old agent had spooled packets. The test kept no log.
+Twelve such tests at a time on eight cores passed 24 of 24 times. With fourteen on two cores, 12 of 42 failed, two of them in that way. In one the old agent was replaced with a batch unanswered, and in the other a starved agent took its clock for 4 s off.
+Of the other ten, one had a late packet, and nine could not send their frames. Nothing was mended, and the test is unchanged.
+
 ## Speed, bytes and memory
 
 An otherwise idle virtual Zen 3 of 32 cores ran each pair of builds in turn, three times, with every answer checked. `bench --wire` ran both on the new build's rig, by `--program`. The baseline has no live agent that the rig could run.
