@@ -74,6 +74,7 @@ fn the_states_of_earlier_releases_keep_their_layout() {
         (&["variant 0 V1", "variant 1 V2"][..], 369036991),
         (&["variant 2 V3"], 4152899610),
         (&["variant 3 V4"], 915976092),
+        (&["variant 4 V5"], 1357202610),
     ] {
         // A variant after an enum's last moves no other, and no old snapshot has it.
         let is_old = |line: &String| {

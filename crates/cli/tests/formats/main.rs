@@ -1,6 +1,6 @@
 //! What an earlier release stored must open whole. `make-samples` and `make-ahead-sample` made
 //! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84, `v3/` with 80ce08a3, `v4/` with
-//! de92340c and `v5/` with 167ff947, all with `silent=1,silence=90s`.
+//! de92340c, `v5/` with 167ff947 and `v6/` with f264a581, all with `silent=1,silence=90s`.
 //!
 //! The samples are never changed. Later releases may add columns and infer differently, so stored values are compared
 //! in the columns that the sample has, and connections that are analysed anew in those that state plain facts.
@@ -20,7 +20,7 @@ use harness::{Job, LIMIT, crosstap, fail_with, printed_counter, succeed};
 use tempfile::TempDir;
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
-const RELEASED: [&str; 5] = ["v1", "v2", "v3", "v4", "v5"];
+const RELEASED: [&str; 6] = ["v1", "v2", "v3", "v4", "v5", "v6"];
 const FACTS: &str = "client_ip,client_port,server_ip,server_port,first_seen,last_seen,\
                      c2s_sightings,s2c_sightings,c2s_bytes,s2c_bytes,c2s_taps,s2c_taps";
 
@@ -338,6 +338,11 @@ fn a_killed_cluster_of_version_4_knows_its_dormant_connections_and_books_nothing
 #[test]
 fn a_killed_cluster_of_version_5_knows_its_dormant_connections_and_books_nothing_twice() {
     assert_dormant_connections_carry_on(Samples::copy("v5"), 24 * SECOND);
+}
+
+#[test]
+fn a_killed_cluster_of_version_6_knows_its_dormant_connections_and_books_nothing_twice() {
+    assert_dormant_connections_carry_on(Samples::copy("v6"), 24 * SECOND);
 }
 
 fn assert_dormant_connections_carry_on(samples: Samples, max_lag: Micros) {

@@ -27,6 +27,7 @@ mod v1;
 mod v2;
 mod v3;
 mod v4;
+mod v5;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Command, v1, v2, v3, v4};
+use super::{ClusterState, Command, v1, v2, v3, v4, v5};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoredCommand {
@@ -16,6 +16,7 @@ pub enum StoredCommand {
     V3(Command),
     V4(Command),
     V5(Command),
+    V6(Command),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,32 +25,34 @@ pub enum StoredState {
     V2(Box<v2::ClusterState>),
     V3(Box<v3::ClusterState>),
     V4(Box<v4::ClusterState>),
-    V5(Arc<ClusterState>),
+    V5(Box<v5::ClusterState>),
+    V6(Arc<ClusterState>),
 }
 
 impl From<Command> for StoredCommand {
     fn from(command: Command) -> StoredCommand {
-        StoredCommand::V5(command)
+        StoredCommand::V6(command)
     }
 }
 
 impl From<ClusterState> for StoredState {
     fn from(cluster: ClusterState) -> StoredState {
-        StoredState::V5(Arc::new(cluster))
+        StoredState::V6(Arc::new(cluster))
     }
 }
 
 impl StoredState {
     pub fn current(&self) -> Arc<ClusterState> {
         match self {
-            StoredState::V5(cluster) => cluster.clone(),
+            StoredState::V6(cluster) => cluster.clone(),
             old => old.next_version().current(),
         }
     }
 
     pub fn apply(&mut self, command: &StoredCommand) {
         match (&mut *self, command) {
-            (StoredState::V5(cluster), StoredCommand::V5(command)) => Arc::make_mut(cluster).apply(command),
+            (StoredState::V6(cluster), StoredCommand::V6(command)) => Arc::make_mut(cluster).apply(command),
+            (StoredState::V5(old), StoredCommand::V5(command)) => old.apply(command),
             (StoredState::V4(old), StoredCommand::V4(command)) => old.apply(command),
             (StoredState::V3(old), StoredCommand::V3(command)) => old.apply(command),
             (StoredState::V2(old), StoredCommand::V2(command)) => old.apply(command),
@@ -66,8 +69,9 @@ impl StoredState {
             StoredState::V1(old) => StoredState::V2(Box::new(old.upgrade())),
             StoredState::V2(old) => StoredState::V3(Box::new((&old.upgrade()).into())),
             StoredState::V3(old) => StoredState::V4(Box::new(old.upgrade().into())),
-            StoredState::V4(old) => old.clone().upgrade().into(),
-            StoredState::V5(_) => {
+            StoredState::V4(old) => StoredState::V5(Box::new(old.clone().upgrade().into())),
+            StoredState::V5(old) => old.clone().upgrade().into(),
+            StoredState::V6(_) => {
                 unreachable!("an earlier release can neither read nor be sent a later one's entry")
             }
         }
@@ -127,7 +131,7 @@ mod tests {
                 leader.apply(command);
                 let mut replica: StoredState = decode(&encode(&leader)).unwrap();
                 log[index + 1..].iter().for_each(|command| replica.apply(command));
-                assert!(matches!(replica, StoredState::V5(_)));
+                assert!(matches!(replica, StoredState::V6(_)));
                 assert_eq!(*replica.current(), expected, "from a snapshot after entry {index}");
             }
         }
