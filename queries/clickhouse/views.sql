@@ -14,7 +14,9 @@ WITH name -> parseDateTime64BestEffort(JSONExtractString(text, name), 6, 'UTC') 
 SELECT arrayJoin(range(intDiv(toUnixTimestamp64Micro(time_of('last_seen_from')), 60000000),
         intDiv(toUnixTimestamp64Micro(time_of('last_seen_to')), 60000000) + 1)) AS minute,
     groupUniqArray((JSONExtractString(text, 'tap'), time_of('last_seen_from'), time_of('last_seen_to'), time_of('began_before'),
-        time_of('picked_up_before'), time_of('retried_before'))) AS gaps
+        time_of('picked_up_before'), time_of('retried_before'),
+        -- The id of the gap's sink. A sink's own files have none.
+        if(key = 'records gaps ', 0, reinterpretAsUInt64(reverse(unhex(right(key, 16))))))) AS gaps
 FROM (
     -- COLUMNS() stands for nothing where the table lacks the column.
     SELECT coalesce(COLUMNS('^(line|progress)$')) AS text, coalesce(COLUMNS('^records$'), 'records gaps ') AS key
@@ -24,7 +26,7 @@ FROM (
 -- The records with the marks of late gaps, in place of `records`. Those of older versions get the columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
 WITH
-    arrayFilter(gap -> coalesce(gap.2 <= last_seen AND last_seen < gap.3, 0)
+    arrayFilter(gap -> coalesce(gap.2 <= last_seen AND last_seen < gap.3, 0) AND (own_sink = 0 OR own_sink = gap.7)
         AND NOT (has(stored.partial_reasons, 'tap_gap') AND has(stored.missing_taps, gap.1)), gaps) AS near,
     assumeNotNull(coalesce(resumes, first_seen)) AS began,
     arrayMap(gap -> gap.1, arrayFilter(gap -> began < if(coalesce(roles_guessed, 0), gap.5, gap.4), near)) AS late_taps,
@@ -34,7 +36,7 @@ WITH
     arrayFilter(reason -> has(stored.partial_reasons, reason) OR has(late_reasons, reason),
         ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel']) AS reasons,
     arraySort(arrayDistinct(arrayConcat(stored.missing_taps, late_taps))) AS missing
-SELECT stored.* EXCEPT (resumes, is_old, own_nat, own_leg, own_end) REPLACE (toBool(notEmpty(reasons)) AS partial, reasons AS partial_reasons, missing AS missing_taps),
+SELECT stored.* EXCEPT (resumes, is_old, own_sink, own_nat, own_leg, own_end) REPLACE (toBool(notEmpty(reasons)) AS partial, reasons AS partial_reasons, missing AS missing_taps),
     resumes AS resumed_from,
     multiIf(empty(reasons), NULL,
         NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], reasons) OR (hasAny(missing, arrayConcat(c2s_taps, s2c_taps))
@@ -42,7 +44,8 @@ SELECT stored.* EXCEPT (resumes, is_old, own_nat, own_leg, own_end) REPLACE (toB
         'own_taps', has(reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
     own_nat AS nat, own_leg AS leg, own_end AS nat_end, is_old AS version_1
 FROM (
-    SELECT * EXCEPT '^(resumed_from|partial_scope|nat|leg|nat_end|version_1|ip_version|batch)$',
+    SELECT * EXCEPT '^(resumed_from|partial_scope|nat|leg|nat_end|version_1|ip_version|batch|sink|client_form|server_form)$',
+        coalesce(COLUMNS('^sink$'), 0::UInt64) AS own_sink,
         coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
         coalesce(COLUMNS('^nat$'), NULL::Nullable(String)) AS own_nat, coalesce(COLUMNS('^leg$'), NULL::Nullable(String)) AS own_leg,
         coalesce(COLUMNS('^nat_end$'), NULL::Nullable(String)) AS own_end,

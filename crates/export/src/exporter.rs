@@ -12,7 +12,7 @@ use crate::batches::{BareBatches, Common, Taker};
 use crate::encode::{LevelBuffers, RowGroup, RowGroupBuilder, write_file};
 use crate::layout::DAY_MINUTES;
 use crate::summary::{GapMinutes, PausedMinutes, PausedShard, Summariser, commit_file};
-use crate::{ExportFile, Labels, late_gaps, layout};
+use crate::{ExportFile, Labels, NatRanges, late_gaps, layout};
 
 /// Encodes one worker's records as they come.
 pub struct Exporter {
@@ -78,6 +78,7 @@ impl Exporter {
         if !labels.nat_names().eq(self.writer.labels.nat_names()) {
             self.writer.finish_row_groups();
         }
+        self.writer.chunk.nats.add(self.writer.labels.groups().nats().declared());
         self.writer.labels = labels;
     }
 
@@ -119,6 +120,7 @@ impl Exporter {
         self.writer.finish_row_groups();
         let ChunkWriter { labels, summariser, gaps, pauses, chunk, .. } = &mut self.writer;
         chunk.summaries = std::mem::take(summariser).finish(labels);
+        chunk.nats.add(labels.groups().nats().declared());
         chunk.gaps = gaps.cut(labels);
         chunk.pauses = pauses.cut().collect();
         std::mem::take(chunk)
@@ -216,6 +218,8 @@ pub struct ExportChunk {
     row_groups: Vec<(u64, RowGroup)>,
     /// The minutes in which the records ended.
     record_minutes: BTreeSet<u64>,
+    /// Of all NATs that were declared meanwhile.
+    nats: NatRanges,
     /// Summary files with their minutes.
     summaries: Vec<(u64, Vec<u8>)>,
     /// Each minute's summary file of only the taps' gaps.
@@ -294,8 +298,9 @@ fn in_parts(mut chunks: Vec<ExportChunk>, part_bytes: usize) -> Vec<Vec<ExportCh
 /// minute that they ended in or that has bookings. Only the former share the record files' name.
 fn seal_counted(name: &str, chunks: Vec<ExportChunk>) -> Vec<ExportFile> {
     let (mut days, mut record_minutes) = (BTreeMap::<u64, Vec<RowGroup>>::new(), BTreeSet::new());
-    let mut minutes = BTreeMap::<u64, Vec<Vec<u8>>>::new();
+    let (mut minutes, mut nats) = (BTreeMap::<u64, Vec<Vec<u8>>>::new(), NatRanges::default());
     for chunk in chunks {
+        nats.merge(chunk.nats);
         chunk
             .row_groups
             .into_iter()
@@ -309,7 +314,7 @@ fn seal_counted(name: &str, chunks: Vec<ExportChunk>) -> Vec<ExportFile> {
             record_minutes.range(day * DAY_MINUTES..(day + 1) * DAY_MINUTES).copied().collect();
         let has_summary_only = |minute| minutes.contains_key(&minute) && !record_minutes.contains(&minute);
         let path = layout::RecordPath::new(name, own[0]..own[own.len() - 1] + 1, has_summary_only).path;
-        ExportFile { bytes: write_file(&path, &own, row_groups), path }
+        ExportFile { bytes: write_file(&path, &own, &nats, row_groups), path }
     });
     let records: Vec<_> = records.collect();
     let summary = |(minute, files)| {

@@ -15,9 +15,9 @@ use std::ops::Range;
 
 use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader};
 
-use crate::FormatError;
 use crate::columns::{COLUMN_COUNT, VERSION_1_COLUMN_COUNT, VERSION_2_COLUMN_COUNT};
 use crate::encode::SCHEMA;
+use crate::{FormatError, NatRanges};
 
 const FORMAT_KEY: &str = "crosstap.format";
 const FORMAT_VERSION: &str = "5";
@@ -25,6 +25,8 @@ const FORMAT_VERSION: &str = "5";
 const PATH_KEY: &str = "crosstap.path";
 /// The minutes in which the file has a summary, as ranges such as `5..8 9..10`.
 const MINUTES_KEY: &str = "crosstap.minutes";
+/// The [`NatRanges`] that were declared when its records were written. Releases up to 0.9.0 left it out.
+const NATS_KEY: &str = "crosstap.nats";
 /// Present if the file has Bloom filters, offset indexes and [`Sectors`]. Its value is their size.
 const SECTORS_KEY: &str = "crosstap.sectors";
 const MAGIC: &[u8] = b"crosstap checksums";
@@ -132,6 +134,14 @@ impl Footer {
         })
     }
 
+    /// `None` if the file can have legs, and does not say of which NATs.
+    pub fn nat_ranges(&self) -> Result<Option<NatRanges>, FormatError> {
+        let text = self.value(NATS_KEY).or((self.columns() < COLUMN_COUNT).then_some(""));
+        let parse =
+            |text| NatRanges::parse(text).ok_or_else(|| FormatError::damaged("its NATs are no prefixes"));
+        text.map(parse).transpose()
+    }
+
     fn value(&self, key: &str) -> Option<&str> {
         let entries = self.metadata.file_metadata().key_value_metadata()?;
         entries.iter().find(|entry| entry.key == key)?.value.as_deref()
@@ -178,11 +188,12 @@ impl Sectors {
 }
 
 /// What a new file says about itself. `minutes` are in order.
-pub fn key_values(path: &str, minutes: &[u64], is_indexed: bool) -> Vec<KeyValue> {
+pub fn key_values(path: &str, minutes: &[u64], nats: &NatRanges, is_indexed: bool) -> Vec<KeyValue> {
     let runs = minutes.chunk_by(|minute, next| minute + 1 == *next);
     let ranges: Vec<_> = runs.map(|run| format!("{}..{}", run[0], run[0] + run.len() as u64)).collect();
     [(FORMAT_KEY, FORMAT_VERSION.to_owned()), (PATH_KEY, path.to_owned()), (MINUTES_KEY, ranges.join(" "))]
         .into_iter()
+        .chain([(NATS_KEY, nats.to_string())])
         .chain(is_indexed.then(|| (SECTORS_KEY, SECTOR_BYTES.to_string())))
         .map(|(key, value)| KeyValue::new(key.to_owned(), value))
         .collect()
@@ -232,7 +243,7 @@ mod tests {
 
     #[test]
     fn a_new_file_has_no_version_whose_readers_take_a_negative_count_for_null() {
-        let values = key_values("path", &[0], false);
+        let values = key_values("path", &[0], &NatRanges::default(), false);
         let version = values.into_iter().find(|pair| pair.key == FORMAT_KEY).and_then(|pair| pair.value);
         assert!(version.unwrap().parse::<u8>().unwrap() > 3);
     }

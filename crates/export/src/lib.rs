@@ -28,7 +28,9 @@ pub use exporter::{ExportChunk, Exporter, seal, seal_in_parts};
 pub use file_counts::{FileCount, FileCounts};
 pub use footer::{Footer, SMALL_FILE_BYTES};
 pub use labels::Labels;
-pub use prefixes::{AutonomousSystems, Nats, PrefixError, PrefixGroups, parse_prefix};
+pub use prefixes::{
+    AutonomousSystems, NatRange, NatRangeMap, NatRanges, Nats, PrefixError, PrefixGroups, parse_prefix,
+};
 pub use problem::{FormatError, Problem};
 pub use read::{Candidate, CellTest, Condition, FileBytes, NumberSet, RecordFile, decode_records};
 pub use summary::{TapHealth, health_file};

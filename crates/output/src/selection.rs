@@ -9,6 +9,7 @@ use crosstap_report::RecordFilter;
 use siphasher::sip::SipHasher13;
 
 use crate::Pseudonyms;
+use crate::pseudonyms::{FileNats, Form};
 
 pub struct Selection {
     /// It goes by the real addresses.
@@ -22,13 +23,20 @@ impl Selection {
     pub(crate) const ALL: Selection =
         Selection { filter: None, sample: NonZero::<u32>::MIN, pseudonyms: None };
 
-    pub(crate) fn apply(&self, mut record: Record, labels: &Labels) -> Option<Record> {
+    /// The record comes with the forms of its addresses. With pseudonyms, it takes the `nats` of its file.
+    pub(crate) fn apply(
+        &self,
+        mut record: Record,
+        labels: &Labels,
+        nats: &FileNats,
+    ) -> Option<(Record, [Form; 2])> {
         if self.filter.as_ref().is_some_and(|filter| !filter.passes(&record, labels)) {
             return None;
         }
-        self.pseudonyms.iter().for_each(|pseudonyms| pseudonyms.hide(&mut record));
+        let forms = self.pseudonyms.as_ref().map_or([Form::PLAIN; 2], |own| own.hide(&mut record, nats));
         // A hash of the real addresses would tell a few of their bits with each record.
-        (self.sample.get() == 1 || hash(&record).is_multiple_of(self.sample.get().into())).then_some(record)
+        (self.sample.get() == 1 || hash(&record).is_multiple_of(self.sample.get().into()))
+            .then_some((record, forms))
     }
 }
 

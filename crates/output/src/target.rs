@@ -6,6 +6,8 @@ use crosstap_export::{Labels, late_gaps};
 use crosstap_record::{LateGap, Record};
 use crosstap_sink::Block;
 
+use crate::pseudonyms::Form;
+
 pub trait Target {
     type Packer: Packer;
     /// Whether it can be asked later for what it has confirmed.
@@ -52,6 +54,12 @@ pub trait Packer: Default + 'static {
     const MOST_RECORDS: usize;
 
     fn push(&mut self, record: &Record, labels: &Labels);
+
+    /// Follows each push. Only a target that is searched needs to know how the record's addresses were hidden.
+    fn note_forms(&mut self, _: [Form; 2]) {}
+
+    /// Only a table's rows say which sink they are from.
+    fn note_sink(&mut self, _id: u64) {}
 
     /// `origin` names the file and the batch's place in it, and is the same whenever the file is shipped.
     fn finish(self, origin: &str) -> Self::Batch;

@@ -23,7 +23,7 @@ pub use batch::{Closing, RecordBatch, TrackerOutput};
 pub use booking::{Booking, Opening, RttTerms, Sides, Standing, Traffic};
 pub use inferred::{Inferred, TakenBack};
 pub use late_gap::LateGap;
-pub use nat::{NAT64_LENGTHS, Nat, embedded_ipv4};
+pub use nat::{NAT64_LENGTHS, Nat, embedded_ipv4, embedded_octets};
 pub use outcome::HandshakeOutcome;
 pub use passage::{Detour, Fate, LinkBooking, Passage, Passages};
 pub use prefix::{mask_length, parse_prefix};

@@ -42,11 +42,15 @@ impl fmt::Display for Nat {
 
 /// The IPv4 address that follows a prefix of one of the [`NAT64_LENGTHS`].
 pub fn embedded_ipv4(address: Ipv6Addr, prefix_length: u8) -> Ipv4Addr {
+    embedded_octets(prefix_length).map(|at| address.octets()[at]).into()
+}
+
+/// The places of that address's octets.
+pub fn embedded_octets(prefix_length: u8) -> [usize; 4] {
     /// No address begins in this octet or covers it.
     const RESERVED: usize = 8;
-    let (octets, start) = (address.octets(), usize::from(prefix_length / 8));
-    let octet = |at: usize| octets[at + usize::from(start <= RESERVED && at >= RESERVED)];
-    std::array::from_fn(|at| octet(start + at)).into()
+    let start = usize::from(prefix_length / 8);
+    std::array::from_fn(|at| start + at + usize::from(start <= RESERVED && start + at >= RESERVED))
 }
 
 #[cfg(test)]

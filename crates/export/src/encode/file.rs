@@ -12,6 +12,7 @@ use parquet::schema::types::SchemaDescriptor;
 
 use super::RowGroup;
 use super::column::ColumnChunk;
+use crate::NatRanges;
 use crate::columns::{COLUMNS, ColumnKind, RecordColumn};
 use crate::footer::{self, SMALL_FILE_BYTES};
 
@@ -34,15 +35,20 @@ pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
 });
 
 /// `minutes` are those in which the records ended, in order.
-pub fn write_file(path: &str, minutes: &[u64], row_groups: Vec<RowGroup>) -> Bytes {
-    try_write_file(path, minutes, row_groups).expect(IN_MEMORY).into_boxed_slice().into()
+pub fn write_file(path: &str, minutes: &[u64], nats: &NatRanges, row_groups: Vec<RowGroup>) -> Bytes {
+    try_write_file(path, minutes, nats, row_groups).expect(IN_MEMORY).into_boxed_slice().into()
 }
 
-fn try_write_file(path: &str, minutes: &[u64], row_groups: Vec<RowGroup>) -> Result<Vec<u8>, ParquetError> {
+fn try_write_file(
+    path: &str,
+    minutes: &[u64],
+    nats: &NatRanges,
+    row_groups: Vec<RowGroup>,
+) -> Result<Vec<u8>, ParquetError> {
     let page_bytes: usize = row_groups.iter().map(|row_group| row_group.bytes.len()).sum();
     let is_indexed = page_bytes as u64 > SMALL_FILE_BYTES;
     let properties = WriterProperties::builder()
-        .set_key_value_metadata(Some(footer::key_values(path, minutes, is_indexed)))
+        .set_key_value_metadata(Some(footer::key_values(path, minutes, nats, is_indexed)))
         .set_bloom_filter_position(BloomFilterPosition::End)
         .build();
     let mut checksums = Vec::new();

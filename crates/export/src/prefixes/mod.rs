@@ -1,6 +1,7 @@
 //! The operator's named groups of address prefixes.
 
 mod line;
+mod nat_ranges;
 mod nats;
 mod ranges;
 mod systems;
@@ -15,6 +16,7 @@ pub use crosstap_record::parse_prefix;
 use icu_normalizer::ComposingNormalizerBorrowed;
 use ipnet::IpNet;
 
+pub use self::nat_ranges::{NatRange, NatRangeMap, NatRanges};
 pub use self::nats::Nats;
 use self::ranges::{AddressBlock, AddressMap};
 pub use self::systems::AutonomousSystems;

@@ -13,8 +13,9 @@ use crosstap_sink::Block;
 use crosstap_timing::{CaptureTime, SECOND};
 use siphasher::sip::SipHasher;
 
-use super::schema::{BATCH, IP_VERSION, sent_type};
+use super::schema::{BATCH, FORMS, IP_VERSION, SINK, sent_type};
 use crate::as_ipv6;
+use crate::pseudonyms::Form;
 use crate::target::Packer;
 
 const ZSTD_LEVEL: i32 = 1;
@@ -63,13 +64,21 @@ impl Packer for BlockNamer {
 pub struct BlockPacker {
     columns: Box<[ColumnData; COLUMN_COUNT]>,
     ip_versions: Vec<u8>,
+    forms: [Vec<u8>; 2],
+    sink: u64,
     namer: BlockNamer,
 }
 
 impl Default for BlockPacker {
     fn default() -> BlockPacker {
         let columns = Box::new(std::array::from_fn(|_| ColumnData::default()));
-        BlockPacker { columns, ip_versions: Vec::new(), namer: BlockNamer::default() }
+        BlockPacker {
+            columns,
+            ip_versions: Vec::new(),
+            forms: Default::default(),
+            sink: 0,
+            namer: BlockNamer::default(),
+        }
     }
 }
 
@@ -81,6 +90,14 @@ impl Packer for BlockPacker {
         columns::visit(record, &mut RowWriter { columns: self.columns.iter_mut(), labels });
         self.ip_versions.push(if record.client.is_ipv4() { 4 } else { 6 });
         self.namer.push(record, labels);
+    }
+
+    fn note_forms(&mut self, forms: [Form; 2]) {
+        self.forms.iter_mut().zip(forms).for_each(|(column, form)| column.push(form.code()));
+    }
+
+    fn note_sink(&mut self, id: u64) {
+        self.sink = id;
     }
 
     fn finish(mut self, origin: &str) -> NativeBlock {
@@ -96,7 +113,13 @@ impl Packer for BlockPacker {
 impl BlockPacker {
     fn compress(&self, id: u64) -> std::io::Result<Vec<u8>> {
         let rows = self.ip_versions.len();
-        let own = [(IP_VERSION, &self.ip_versions), (BATCH, &id.to_le_bytes().repeat(rows))];
+        let own = [
+            (IP_VERSION, &self.ip_versions),
+            (BATCH, &id.to_le_bytes().repeat(rows)),
+            (SINK, &self.sink.to_le_bytes().repeat(rows)),
+            (FORMS[0], &self.forms[0]),
+            (FORMS[1], &self.forms[1]),
+        ];
         let mut out = zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?;
         out.include_checksum(true)?;
         let mut head = Vec::new();

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `TABLE sink ID` | The [`Statement`] of the sink with that id |
 //! | `TABLE blocks ID DAY` | The blocks that the table should have of that sink's files of that day |
-//! | `TABLE gaps PATH ID` | The line of that sink's [late gap](super::late_gaps) |
+//! | `TABLE gaps PATH@ID` | The line of that sink's [late gap](super::late_gaps) |
 //!
 //! Of a key's rows, the latest counts. Searchers of all the database's tables read them, so none may hold an address.
 

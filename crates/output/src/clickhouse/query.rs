@@ -1,7 +1,7 @@
 //! The SQL that finds rows. Addresses, numbers and words are printed from their types, and free text as hexadecimal
 //! digits, so nothing that a user types can become SQL.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
@@ -15,8 +15,8 @@ use ipnet::IpNet;
 
 use super::definition::Definition;
 use super::replicas::SERVER_ID;
-use super::schema::{BATCH, DAY, IP_VERSION, sent_type};
-use crate::pseudonyms::Standing;
+use super::schema::{BATCH, DAY, IP_VERSION, SINK, sent_type};
+use crate::pseudonyms::Form;
 use crate::{Pseudonyms, as_ipv6};
 
 /// A row's place in the whole table.
@@ -126,7 +126,7 @@ pub struct Searched<'a> {
 /// leaves out the parts of the table that lie outside the time range.
 pub fn server_rows(searched: Searched, filter: &RecordFilter) -> Option<String> {
     let prefix = wanted_ends(filter).first()?.0;
-    let forms = BTreeSet::from(Standing::ALL.map(|standing| searched.form(prefix, standing)));
+    let forms = BTreeSet::from_iter(Form::all().map(|form| searched.shipped(prefix, form)));
     let servers = Vec::from_iter(forms.into_iter().map(|prefix| within("server", prefix)));
     let time = other_conditions(
         &RecordFilter { time: filter.time, active: filter.active, ..Default::default() },
@@ -136,7 +136,7 @@ pub fn server_rows(searched: Searched, filter: &RecordFilter) -> Option<String> 
     Some(format!("SELECT {ROW_NUMBER} FROM {table} WHERE ({server}) AND indexHint({})", all(time)))
 }
 
-/// Gives the rows that [`RecordFilter::passes`], each as its IP version and the record's columns.
+/// Gives the rows that [`RecordFilter::passes`], each as its sink, its IP version and the record's columns.
 ///
 /// Without the query for its [`server_rows`], ClickHouse steps through every granule to find those.
 pub fn select(
@@ -146,8 +146,9 @@ pub fn select(
     order: Option<WalkOrder>,
     limit: Option<usize>,
 ) -> String {
-    let columns = COLUMNS.iter().fold(IP_VERSION.0.to_owned(), |list, column| {
-        match searched.columns.is_none_or(|present| present.contains(&column.name)) {
+    let sink = if searched.has(SINK.0) { SINK.0 } else { "0::UInt64" };
+    let columns = COLUMNS.iter().fold(format!("{sink}, {}", IP_VERSION.0), |list, column| {
+        match searched.has(&column.name) {
             true => format!("{list}, {}", column.name),
             false => format!("{list}, NULL::{} AS {}", sent_type(column), column.name),
         }
@@ -190,30 +191,39 @@ impl Searched<'_> {
     fn ends(self, filter: &RecordFilter, roles: [&str; 2]) -> String {
         let mut conditions = Vec::new();
         for ((prefix, port), role) in wanted_ends(filter).into_iter().zip(roles) {
-            let forms = Standing::ALL.map(|standing| holds(role, self.form(prefix, standing)));
-            if forms.iter().all(|form| *form == forms[0]) {
-                conditions.push(forms[0].clone());
-            } else {
-                let standing = format!(
-                    "multiIf(coalesce(nat_end, '') = '{role}', {}, coalesce(leg, '') = 'inside', {}, {})",
-                    Standing::Translated as u8,
-                    Standing::Beyond as u8,
-                    Standing::Plain as u8
-                );
-                let cases = forms
-                    .iter()
-                    .zip(Standing::ALL)
-                    .map(|(form, own)| format!("{form} AND {standing} = {}", own as u8));
-                conditions.push(format!("({})", Vec::from_iter(cases).join(" OR ")));
-            }
+            let mut codes = BTreeMap::<_, Vec<_>>::new();
+            Form::all()
+                .for_each(|form| codes.entry(self.shipped(prefix, form)).or_default().push(form.code()));
+            let case = |(&shipped, own): (&IpNet, &Vec<u8>)| match codes.len() {
+                1 => holds(role, shipped),
+                _ => format!("{} AND {} IN {own:?}", holds(role, shipped), self.form_code(role)),
+            };
+            conditions.push(format!("({})", Vec::from_iter(codes.iter().map(case)).join(" OR ")));
             conditions.extend(port.map(|port| format!("{role}_port = {port}")));
         }
         all(conditions)
     }
 
+    fn has(self, column: &str) -> bool {
+        self.columns.is_none_or(|present| present.iter().any(|own| own == column))
+    }
+
+    /// Gives how the address in this role was hidden. Release 0.9.0 went by the record's leg.
+    fn form_code(self, role: &str) -> String {
+        let [forced, beyond, plain] = [Form::FORCED, Form::BEYOND, Form::PLAIN].map(Form::code);
+        let by_leg = match self.has("leg") {
+            true => format!(
+                "multiIf(coalesce(nat_end, '') = '{role}', {forced}, coalesce(leg, '') = 'inside', {beyond}, {plain})"
+            ),
+            false => plain.to_string(),
+        };
+        let column = format!("{role}_form");
+        if self.has(&column) { format!("if({column} > 0, {column}, {by_leg})") } else { by_leg }
+    }
+
     /// What the table has for the addresses in a prefix.
-    fn form(self, prefix: IpNet, standing: Standing) -> IpNet {
-        self.pseudonyms.map_or(prefix, |pseudonyms| pseudonyms.translate(prefix, standing))
+    fn shipped(self, prefix: IpNet, form: Form) -> IpNet {
+        self.pseudonyms.map_or(prefix, |pseudonyms| pseudonyms.translate(prefix, form))
     }
 }
 

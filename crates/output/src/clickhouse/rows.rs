@@ -14,14 +14,17 @@ pub struct RowReader {
 }
 
 impl RowReader {
-    /// The records that this chunk completes.
-    pub fn read(&mut self, chunk: &[u8]) -> Result<FoundRecords, String> {
+    /// The records that this chunk completes, and the id of each one's sink.
+    pub fn read(&mut self, chunk: &[u8]) -> Result<(FoundRecords, Vec<u64>), String> {
         self.unread.extend_from_slice(chunk);
-        let (mut found, mut rest) = (FoundRecords::default(), &self.unread[..]);
+        let (mut found, mut sinks, mut rest) = (FoundRecords::default(), Vec::new(), &self.unread[..]);
         loop {
             let mut parser = RowParser { bytes: rest, labels: &mut found.labels };
-            match parser.record() {
-                Ok(record) => found.records.push(record),
+            match parser.take().and_then(|sink| Ok((sink, parser.record()?))) {
+                Ok((sink, record)) => {
+                    sinks.push(u64::from_le_bytes(sink));
+                    found.records.push(record);
+                }
                 Err(ParseStop::CutShort) => break,
                 Err(ParseStop::UnknownWord(word)) => {
                     return Err(format!("this release does not know the value {word:?}"));
@@ -30,7 +33,7 @@ impl RowReader {
             rest = parser.bytes;
         }
         self.unread = rest.to_vec();
-        Ok(found)
+        Ok((found, sinks))
     }
 
     pub fn finish(self) -> Result<(), String> {

@@ -9,6 +9,11 @@ use super::ttl::TtlRules;
 pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
 /// Identifies the insert that brought the row.
 pub const BATCH: (&str, &str) = ("batch", "UInt64");
+/// The id of the row's sink, whose late gaps mark it. Rows of releases up to 0.9.0 have 0, and get the marks of every sink.
+pub const SINK: (&str, &str) = ("sink", "UInt64");
+/// The [codes](crate::pseudonyms::Form::code) of the client's and the server's address. A pseudonym can look like another
+/// host's real address, and only these tell a search which it is. Rows of releases up to 0.9.0 have 0.
+pub const FORMS: [(&str, &str); 2] = [("client_form", "UInt8"), ("server_form", "UInt8")];
 /// A row's partition. All rows of a block have the same.
 pub const DAY: &str = "toDate(last_seen)";
 /// The projection that lists each day's blocks.
@@ -45,7 +50,8 @@ fn stored_type(column: &RecordColumn) -> String {
 /// Each column's name and definition.
 fn definitions(addresses: &str) -> impl Iterator<Item = (&'static str, String)> {
     let of_record = COLUMNS.iter().map(|column| (column.name.as_str(), stored_type(column)));
-    let all = of_record.chain([IP_VERSION, BATCH].map(|(name, kind)| (name, kind.to_owned())));
+    let own = [IP_VERSION, BATCH, SINK, FORMS[0], FORMS[1]];
+    let all = of_record.chain(own.map(|(name, kind)| (name, kind.to_owned())));
     all.map(|(name, kind)| (name, format!("{name} {kind} CODEC(ZSTD(1))")))
         .chain([(ADDRESSES, format!("{ADDRESSES} String ALIAS '{addresses}'"))])
 }

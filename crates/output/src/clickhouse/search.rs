@@ -6,7 +6,6 @@ use std::sync::Arc;
 use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
-use crosstap_export::late_gaps::LateGaps;
 use crosstap_report::{FoundRecords, RecordFilter, TimeRange};
 use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, DAY, Micros};
@@ -14,6 +13,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 
 use super::definition::Definition;
+use super::late_gaps::SinksGaps;
 use super::rows::RowReader;
 use super::settings::Profile;
 use super::verdict::ServerVerdict;
@@ -46,7 +46,7 @@ impl ServerSearch {
     }
 
     /// Those of this server's late gaps that can mark a record which passes the filter.
-    pub async fn late_gaps(&self, filter: &RecordFilter) -> Result<LateGaps, SinkError> {
+    pub async fn late_gaps(&self, filter: &RecordFilter) -> Result<SinksGaps, SinkError> {
         let time = filter.last_seen(Micros::MAX);
         let late = async { late_gaps::read(&self.exact_client().await?, &self.table, time).await };
         late.await.map_err(|error| self.failure(explain(error)))
@@ -55,11 +55,11 @@ impl ServerSearch {
     /// The records have the marks of the `late` gaps.
     pub fn select(
         &self,
-        (filter, late): (RecordFilter, LateGaps),
+        (filter, late): (RecordFilter, SinksGaps),
         order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
-        let read = |(answer, late, filter): (BytesCursor, LateGaps, RecordFilter)| {
+        let read = |(answer, late, filter): (BytesCursor, SinksGaps, RecordFilter)| {
             let chunks =
                 stream::try_unfold((answer, RowReader::default()), |(mut answer, mut rows)| async move {
                     match answer.next().await.map_err(explain)? {
@@ -67,10 +67,9 @@ impl ServerSearch {
                         None => rows.finish().map(|()| None),
                     }
                 });
-            chunks.map(move |found: Result<FoundRecords, String>| {
-                let mut found = found?;
-                let late = late.numbered(&mut found.labels).map_err(|cause| cause.to_string())?;
-                found.records.iter_mut().for_each(|record| record.mark_late(&late));
+            chunks.map(move |found: Result<(FoundRecords, Vec<u64>), String>| {
+                let (mut found, sinks) = found?;
+                late.mark(&mut found, &sinks).map_err(|cause| cause.to_string())?;
                 found.records.retain(|record| filter.passes_marks(record));
                 Ok(found)
             })
@@ -123,7 +122,7 @@ impl ServerSearch {
 
     async fn ask(
         &self,
-        (filter, late): (&RecordFilter, &LateGaps),
+        (filter, late): (&RecordFilter, &SinksGaps),
         order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> clickhouse::error::Result<BytesCursor> {
@@ -145,6 +144,7 @@ impl ServerSearch {
                 server_rows = None;
             }
         }
+        let late = &late.all();
         // The server cannot count the rows that pass once they are marked.
         let limit =
             limit.filter(|_| late.0.is_empty() || !(filter.partial || filter.partial_scope.is_some()));
@@ -165,7 +165,7 @@ impl ServerSearch {
     pub fn search(
         &self,
         filter: RecordFilter,
-        late: LateGaps,
+        late: SinksGaps,
     ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         if filter.client_isns.len() <= MOST_ISNS {
             return self.select((filter, late), None, None);

@@ -1,9 +1,8 @@
 //! Searches a table on all of its servers. The search fails if any of them does.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 
-use crosstap_export::late_gaps::{self, LateGaps};
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange, Verdict, relabel};
@@ -13,6 +12,7 @@ use futures::future::{self, BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
+use super::late_gaps::SinksGaps;
 use super::search::ServerSearch;
 use super::{Tables, query, verdict};
 use crate::Pseudonyms;
@@ -53,10 +53,9 @@ impl TableSearch {
     }
 
     /// A gap that any server has marks the rows of all, since another may have been away when it was found.
-    async fn late_gaps(&self, filter: &RecordFilter) -> Result<LateGaps, SinkError> {
+    async fn late_gaps(&self, filter: &RecordFilter) -> Result<SinksGaps, SinkError> {
         let held = try_join_all(self.servers.iter().map(|server| server.late_gaps(filter))).await?;
-        let gaps = held.into_iter().flat_map(|late| late.0).map(|gap| (late_gaps::line(&gap), gap));
-        Ok(LateGaps(BTreeMap::from_iter(gaps).into_values().collect()))
+        Ok(held.into_iter().fold(SinksGaps::default(), SinksGaps::and))
     }
 
     /// A file of the `sink` with records of `time` that has not been shipped: the newest for the first server that lacks one.

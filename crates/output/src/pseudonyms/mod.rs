@@ -4,13 +4,15 @@
 //! equals an address that is shipped as it is, and two addresses share as many leading bits afterwards as before.
 
 mod cipher;
+mod form;
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::hmac;
 use cipher::{Cipher, CipherKey};
-use crosstap_record::{End, Leg, NAT64_LENGTHS, Record, embedded_ipv4};
+use crosstap_record::{End, Record, embedded_ipv4, embedded_octets};
+pub(crate) use form::{FileNats, Form};
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 /// With so many, one key in 32,768 leaves all addresses of a prefix as they are. With one fewer, one in 128 does.
@@ -19,21 +21,6 @@ const FEWEST_HIDDEN_BITS: u8 = 4;
 /// The word by which cursors and targets tell these pseudonyms from others, and from real addresses.
 pub(crate) fn word_for(pseudonyms: Option<&Pseudonyms>) -> String {
     pseudonyms.map_or("real".into(), |pseudonyms| format!("pseudonyms-{}", pseudonyms.fingerprint))
-}
-
-/// What an address is to a NAT.
-#[derive(Clone, Copy)]
-pub(crate) enum Standing {
-    Plain,
-    /// A subscriber's or the pool's. It always has a pseudonym, since sequence numbers link the two legs, and the pool's
-    /// address and port name a subscriber.
-    Translated,
-    /// The other end of an inside leg. Under NAT64 it ends with an IPv4 address, whose pseudonym the outside leg has.
-    Beyond,
-}
-
-impl Standing {
-    pub const ALL: [Standing; 3] = [Standing::Plain, Standing::Translated, Standing::Beyond];
 }
 
 pub struct Pseudonyms {
@@ -80,40 +67,41 @@ impl Pseudonyms {
     }
 
     /// Targets see a record only after this, so all that they derive from its addresses comes from the pseudonyms.
-    pub(crate) fn hide(&self, record: &mut Record) {
-        for (endpoint, end) in [(&mut record.client, End::Client), (&mut record.server, End::Server)] {
-            let standing = match record.nat {
-                Some(own) if own.end == end => Standing::Translated,
-                Some(own) if own.leg == Leg::Inside => Standing::Beyond,
-                _ => Standing::Plain,
-            };
-            endpoint.set_ip(self.in_standing(endpoint.ip(), standing));
+    /// It returns the forms of the client and the server.
+    pub(crate) fn hide(&self, record: &mut Record, nats: &FileNats) -> [Form; 2] {
+        let forms = [End::Client, End::Server].map(|end| nats.form(self, record, end));
+        for (endpoint, form) in [&mut record.client, &mut record.server].into_iter().zip(forms) {
+            endpoint.set_ip(self.in_form(endpoint.ip(), form));
         }
+        forms
     }
 
     /// The prefix of the pseudonyms that the addresses in `prefix` have.
-    pub(crate) fn translate(&self, prefix: IpNet, standing: Standing) -> IpNet {
-        IpNet::new_assert(self.in_standing(prefix.network(), standing), prefix.prefix_len()).trunc()
+    pub(crate) fn translate(&self, prefix: IpNet, form: Form) -> IpNet {
+        IpNet::new_assert(self.in_form(prefix.network(), form), prefix.prefix_len()).trunc()
     }
 
-    fn in_standing(&self, address: IpAddr, standing: Standing) -> IpAddr {
-        match (standing, address.to_canonical()) {
-            (Standing::Translated, plain) => self.within(self.around(plain), address),
-            (Standing::Beyond, IpAddr::V6(own)) => {
-                let embedded = crate::as_ipv6(self.of(embedded_ipv4(own, NAT64_LENGTHS[0]).into()));
-                let last_32_bits = Ipv6Addr::from_bits(u32::MAX.into());
-                (crate::as_ipv6(self.of(address)) & !last_32_bits | embedded & last_32_bits).into()
-            }
-            _ => self.of(address),
-        }
+    fn in_form(&self, address: IpAddr, form: Form) -> IpAddr {
+        let whole = |address: IpAddr| match form.is_forced {
+            true => self.within(self.around(address.to_canonical()), address),
+            false => self.of(address),
+        };
+        let (IpAddr::V6(own), Some(length)) = (address.to_canonical(), form.nat64) else {
+            return whole(address);
+        };
+        let [mut octets, embedded] =
+            [address, embedded_ipv4(own, length).into()].map(|part| crate::as_ipv6(whole(part)).octets());
+        embedded_octets(length).into_iter().zip(&embedded[12..]).for_each(|(at, &octet)| octets[at] = octet);
+        octets.into()
     }
 
     fn of(&self, address: IpAddr) -> IpAddr {
-        let plain = address.to_canonical();
-        let [before, _] = self.neighbours(plain);
-        before
-            .filter(|prefix| prefix.contains(&plain))
-            .map_or(address, |&prefix| self.within(prefix, address))
+        self.prefix_of(address.to_canonical()).map_or(address, |prefix| self.within(prefix, address))
+    }
+
+    /// The subscribers' prefix that has the address.
+    fn prefix_of(&self, plain: IpAddr) -> Option<IpNet> {
+        self.neighbours(plain)[0].filter(|prefix| prefix.contains(&plain)).copied()
     }
 
     /// The last subscribers' prefix that begins at or before the address, and the next.

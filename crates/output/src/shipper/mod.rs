@@ -224,7 +224,11 @@ impl Shipper {
         let gone_before = gone_before.filter(|&minute| minute > registration.from_minute);
         gone_before.inspect(|&minute| tracing::warn!("{}", crate::clickhouse::gone_note(minute)));
         let (sightings, written) = Default::default();
-        let steps = Steps { shipper: self, target, sink, cursor, registration, sightings, written };
+        let sink_id = match table {
+            Some(_) => self.insist_on(sink, async || cursor.sink_id().await).await?,
+            None => 0,
+        };
+        let steps = Steps { shipper: self, target, sink, cursor, registration, sink_id, sightings, written };
         // These futures are large, and each that holds another would copy it on the stack.
         let delivery = Box::pin(async {
             tokio::select! {
@@ -233,8 +237,7 @@ impl Shipper {
             }
         });
         let Some(table) = table else { return delivery.await };
-        let sink_id = self.insist_on(sink, async || cursor.sink_id().await).await?;
-        let stock = &Stock::new(&self.metrics, table, (cursor, sink_id), &steps.written);
+        let stock = &Stock::new(&self.metrics, table, (cursor, format!("{sink_id:016x}")), &steps.written);
         if let Some(cure) = self.options.cure {
             self.insist(async || stock.apply(cure).await).await?;
         }

@@ -39,6 +39,8 @@ pub struct Steps<'a, T> {
     pub sink: &'a Sink,
     pub cursor: &'a ShipperCursor,
     pub registration: Registration,
+    /// How a table knows the sink.
+    pub sink_id: u64,
     pub sightings: Sightings,
     /// The days in which it has written receipts, until somebody takes them.
     pub written: Mutex<BTreeSet<u64>>,
@@ -86,7 +88,7 @@ impl<T: Target> Steps<'_, T> {
 
     /// Packs one batch while the one before is sent.
     pub async fn send(&self, path: String, file: Box<RecordFile>) -> anyhow::Result<Outcome> {
-        let Steps { shipper, target, .. } = *self;
+        let Steps { shipper, target, sink_id, .. } = *self;
         // A table's rows stay as the file has them, since its readers join the gaps.
         let late = match RecordPath::parse(&path).filter(|_| !T::HAS_BLOCKS) {
             Some(file) => {
@@ -102,7 +104,7 @@ impl<T: Target> Steps<'_, T> {
                 Ok(()) => ControlFlow::Continue(()),
                 Err(_) => ControlFlow::Break(()),
             };
-            anyhow::Ok(batches::pack::<T::Packer>(&own_path, &file, (&selection, &late), emit))
+            anyhow::Ok(batches::pack::<T::Packer>((sink_id, &own_path), &file, (&selection, &late), emit))
         });
         let mut blocks = Vec::new();
         let sending = async {

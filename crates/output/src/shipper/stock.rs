@@ -301,8 +301,13 @@ impl<'a> Stock<'a> {
                 blocks.push(block);
                 ControlFlow::Continue(())
             };
-            batches::pack::<BlockNamer>(&own_path, &file, (&crate::Selection::ALL, &Default::default()), add)
-                .map(|()| blocks)
+            batches::pack::<BlockNamer>(
+                (0, &own_path),
+                &file,
+                (&crate::Selection::ALL, &Default::default()),
+                add,
+            )
+            .map(|()| blocks)
         });
         named.await.map_err(|cause| self.cursor.sink().unreadable(path, cause))
     }

@@ -125,11 +125,12 @@ impl ShipperCursor {
             .await
     }
 
-    /// A word that tells this sink from others that are shipped to the same table. The cursor keeps it, so that it moves with
-    /// the sink. A new cursor of the same sink comes to the same word: from its cluster's marker, or else from its place.
-    pub async fn sink_id(&self) -> Result<String, SinkError> {
-        let is_word = |id: &String| u64::from_str_radix(id, 16).is_ok();
-        if let Some(id) = self.sound_lines(&self.path(SINK_ID)).await?.filter(is_word) {
+    /// A number that tells this sink from others that are shipped to the same table. The cursor keeps it, so that it moves with
+    /// the sink. A new cursor of the same sink comes to the same one: from its cluster's marker, or else from its place.
+    pub async fn sink_id(&self) -> Result<u64, SinkError> {
+        if let Some(id) =
+            self.sound_lines(&self.path(SINK_ID)).await?.and_then(|id| u64::from_str_radix(&id, 16).ok())
+        {
             return Ok(id);
         }
         let markers = self.sink.hidden_names().await?.into_iter();
@@ -142,8 +143,8 @@ impl ShipperCursor {
             }
             None => self.sink.location(""),
         };
-        let id = format!("{:016x}", SipHasher::new().hash(origin.as_bytes()));
-        self.sink.put(&self.path(SINK_ID), seal(id.as_bytes()).into()).await?;
+        let id = SipHasher::new().hash(origin.as_bytes());
+        self.sink.put(&self.path(SINK_ID), seal(format!("{id:016x}").as_bytes()).into()).await?;
         Ok(id)
     }
 

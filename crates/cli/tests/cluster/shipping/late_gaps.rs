@@ -66,6 +66,33 @@ fn searches_and_views_of_a_table_have_the_marks_of_a_gap_that_is_found_after_its
 }
 
 #[test]
+fn a_late_gap_marks_only_its_own_sinks_rows_also_once_that_sink_is_forgotten() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (marked, mut sound, table) = (source(), Source::new(), server.table("records"));
+    sound.maker.spacing = 99 * MILLISECOND;
+    sound.add("b", 600);
+    find_gap(&marked);
+    succeed(&mut marked.ship(&format!("--to {table} --once")));
+    let id = server
+        .sql("SELECT DISTINCT right(records, 16) FROM flows.crosstap_progress WHERE records LIKE '% sink %'");
+    succeed(&mut sound.ship(&format!("--to {table} --once")));
+    server.load_views();
+    let mut expected = [&marked, &sound].map(|source| look_up(source.sink(), "--partial")).concat();
+    expected.sort_unstable();
+    let forget = format!(
+        "ALTER TABLE flows.crosstap_progress DELETE WHERE records LIKE '% {id}%' SETTINGS mutations_sync = 1"
+    );
+    for statement in ["SELECT 1", &forget] {
+        server.sql(statement);
+        assert_same_lines(&look_up(&table, "--partial"), &expected, statement);
+        assert_eq!(
+            server.sql("SELECT count() FROM flows.versioned_records WHERE partial"),
+            expected.len().to_string()
+        );
+    }
+}
+
+#[test]
 fn kafka_gets_a_late_gap_in_a_topic_of_its_own_and_its_marks_in_the_records_that_follow() {
     let Some(kafka) = Kafka::start() else { return };
     let mut source = source();

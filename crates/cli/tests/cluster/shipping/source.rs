@@ -38,9 +38,9 @@ impl Source {
         Source { dir, labels: Arc::new(Labels::new(taps, PrefixGroups::default())), maker }
     }
 
-    /// The files that are published from now on have its legs.
-    pub fn declare(&mut self, nat: Nat) {
-        let groups = PrefixGroups::default().with_nats(Nats::new(vec![nat]));
+    /// The files that are published from now on have their legs.
+    pub fn declare(&mut self, nats: Vec<Nat>) {
+        let groups = PrefixGroups::default().with_nats(Nats::new(nats));
         self.labels = Arc::new(Labels::new(self.maker.tap_names_and_sites(), groups));
     }
 

@@ -6,7 +6,7 @@ use super::{KEY, assert_same_lines, json_lines, wait_for};
 use crate::harness::{crosstap, fail_with, succeed};
 
 const SAMPLES: &str = "cluster/shipping/released";
-const RELEASES: [&str; 2] = ["0.7.0", "0.8.0"];
+const RELEASES: [&str; 3] = ["0.7.0", "0.8.0", "0.9.0"];
 
 pub fn released_source(release: &str) -> Source {
     let source = Source::new();
@@ -65,7 +65,8 @@ fn a_released_cursor_misses_no_restore_and_undoes_no_drop() {
 
 #[test]
 fn blocks_whose_files_had_left_the_sink_before_the_upgrade_are_missed_too() {
-    for release in RELEASES {
+    // Later releases keep the receipts of such files.
+    for release in ["0.7.0", "0.8.0"] {
         let Some(server) = ClickHouse::start() else { return };
         let (source, table) = (released_source(release), restore_table(&server, release, "real"));
         let all = source.lines();
