@@ -122,9 +122,7 @@ fn filter(hardware: u16, only_sent: bool, notes: &RingBuffer) -> Program {
         })
         .unless((kept, BPF_JNE, number(PLAIN_TCP_BYTES)), |program| {
             program.compute(BPF_ADD, kept, Number(-1))
-        })
-        // No frame is so short, but the kernel wants that proved.
-        .unless((kept, BPF_JGT, Number(0)), |program| program.exit(In(len)));
+        });
     note_size(&mut program, [len, kept, size], notes);
     program.exit(In(kept));
     program
@@ -142,6 +140,7 @@ fn note_size(program: &mut Program, [len, kept, size]: [Register; 3], notes: &Ri
     let most = || Number(HASHED_BYTES as i32);
     program
         .unless((fourth, BPF_JLE, most()), |program| program.set(fourth, most()))
+        .confine(fourth, HASHED_BYTES as u32)
         .call(helper::SKB_LOAD_BYTES);
 
     let (hash, odd, word) = (len, first, second);

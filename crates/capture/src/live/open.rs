@@ -64,6 +64,15 @@ impl Interface {
         }
         let is_ethernet = matches!(link.hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
         let link_type = if is_ethernet { link_type::ETHERNET } else { link_type::RAW };
+        let load_filter = |slots, only_sent| {
+            SegmentSizes::new(slots, link.hardware, only_sent).map_err(|error| match error.kind() {
+                io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
+                _ => CaptureFault::NoFilter(error),
+            })
+        };
+        // XDP does not see what the host sends. That ring's filter comes first, so that its failure disturbs no card.
+        let sent_bytes = (options.buffer_bytes / SENT_SHARE).clamp(1 << 20, 2 << 30);
+        let sent_filter = load_filter(Ring::slots(sent_bytes, filter::OTHER_BYTES), true)?;
         let xdp = match occasion {
             Occasion::Bypassed => Err(NoXdp::Bypassed),
             _ => path::start_xdp(options.path, &mut links, link, options.buffer_bytes),
@@ -73,10 +82,10 @@ impl Interface {
         {
             return Err(CaptureFault::NoXdp(why.to_string()));
         }
-        // XDP does not see what the host sends.
-        let (count, ring_bytes) = match xdp {
-            Ok(_) => (1, (options.buffer_bytes / SENT_SHARE).clamp(1 << 20, 2 << 30)),
-            Err(_) => (options.rings, ring_bytes),
+        let slots = options.rings * Ring::slots(ring_bytes, filter::OTHER_BYTES);
+        let (count, ring_bytes, (segment_sizes, program)) = match xdp {
+            Ok(_) => (1, sent_bytes, sent_filter),
+            Err(_) => (options.rings, ring_bytes, load_filter(slots, false)?),
         };
         let (mut rings, mut group) = (Vec::new(), None);
         for _ in 0..count {
@@ -87,12 +96,6 @@ impl Interface {
             group = Some(ring.socket.join_fanout(group)?);
             rings.push(ring);
         }
-        let slots = rings.iter().map(|ring| ring.slots).sum();
-        let (segment_sizes, program) =
-            SegmentSizes::new(slots, link.hardware, xdp.is_ok()).map_err(|error| match error.kind() {
-                io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
-                _ => CaptureFault::NoFilter(error),
-            })?;
         let mut is_beside_xdp = false;
         if xdp.is_err() {
             rings[0].socket.set_promiscuous(index)?;

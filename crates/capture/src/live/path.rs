@@ -58,7 +58,9 @@ pub enum NoXdp {
     Bypassed,
     #[error("XDP needs the capabilities CAP_NET_ADMIN and CAP_BPF")]
     NotPermitted,
-    #[error("XDP needs Linux 6.6, and a driver that has it at this MTU: {0}")]
+    #[error(
+        "the kernel refuses XDP, which needs Linux 6.6 or a recent 6.1, and a driver that has it at this MTU: {0}"
+    )]
     Refused(io::Error),
 }
 
@@ -97,21 +99,22 @@ pub(super) fn start_xdp(
     }
     let (index, began) = (link.id.index, Instant::now());
     loop {
-        match find_port(wanted, links, &link) {
+        match find_port(wanted, links, &link).and_then(|joined| Ok(Xdp::start(joined, index, bytes)?)) {
             Err(NoXdp::OtherProgram | NoXdp::OtherAgent) if began.elapsed() < PATIENCE => {}
-            port => return Ok(Xdp::start(port?, index, bytes)?),
+            xdp => return xdp,
         }
         std::thread::sleep(PATIENCE / 100);
         link = links.get(link.id)?.ok_or(NoXdp::NoPort)?;
     }
 }
 
-fn find_port(wanted: CapturePath, links: &mut Links, link: &InterfaceState) -> Result<Port, NoXdp> {
+/// `None` if the port is free for a new gate.
+fn find_port(wanted: CapturePath, links: &mut Links, link: &InterfaceState) -> Result<Option<Port>, NoXdp> {
     // Only by joining does a successor give each frame the same time as the agent before it.
     if let Some(gate) = link.xdp_program
         && let Some(port) = Port::join(gate)?
     {
-        return Ok(port);
+        return Ok(Some(port));
     }
     check_port(links, link)?;
     if wanted == CapturePath::Auto {
@@ -124,7 +127,7 @@ fn find_port(wanted: CapturePath, links: &mut Links, link: &InterfaceState) -> R
     if link.captures > 0 {
         return Err(NoXdp::OtherCapture);
     }
-    Ok(Port::open(links, link.id.index)?)
+    Ok(None)
 }
 
 fn check_port(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp> {

@@ -21,7 +21,7 @@ const PREFETCH_SLOTS: usize = 16;
 pub(super) struct Ring {
     pub socket: Socket,
     pub memory: Arc<Mapping>,
-    pub slots: usize,
+    slots: usize,
     slot_bytes: usize,
     block_slots: usize,
     /// The reader owns `held.len()` slots from this one on.
@@ -31,10 +31,19 @@ pub(super) struct Ring {
     progress: Progress,
 }
 
+fn slot_bytes(frame_bytes: u32) -> usize {
+    (SLOT_HEADER_BYTES + frame_bytes as usize).next_multiple_of(libc::TPACKET_ALIGNMENT)
+}
+
 impl Ring {
+    /// How many frames such a ring holds.
+    pub fn slots(bytes: usize, frame_bytes: u32) -> usize {
+        bytes / BLOCK_BYTES * (BLOCK_BYTES / slot_bytes(frame_bytes))
+    }
+
     /// A ring of `bytes`, which keeps up to `frame_bytes` of each frame.
     pub fn new(socket: Socket, bytes: usize, frame_bytes: u32) -> io::Result<Ring> {
-        let slot_bytes = (SLOT_HEADER_BYTES + frame_bytes as usize).next_multiple_of(libc::TPACKET_ALIGNMENT);
+        let (slots, slot_bytes) = (Ring::slots(bytes, frame_bytes), slot_bytes(frame_bytes));
         let (blocks, block_slots) = (bytes / BLOCK_BYTES, BLOCK_BYTES / slot_bytes);
         socket.set(
             libc::SOL_PACKET,
@@ -47,14 +56,14 @@ impl Ring {
             tp_block_size: BLOCK_BYTES as u32,
             tp_block_nr: blocks as u32,
             tp_frame_size: slot_bytes as u32,
-            tp_frame_nr: (blocks * block_slots) as u32,
+            tp_frame_nr: slots as u32,
         };
         socket.set(libc::SOL_PACKET, libc::PACKET_RX_RING, &request)?;
         let memory = Mapping::new(socket.fd(), 0, blocks * BLOCK_BYTES, libc::PROT_READ | libc::PROT_WRITE)?;
         Ok(Ring {
             socket,
             memory: Arc::new(memory),
-            slots: blocks * block_slots,
+            slots,
             slot_bytes,
             block_slots,
             oldest: 0,

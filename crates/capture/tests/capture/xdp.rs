@@ -44,12 +44,20 @@ fn wait_for_verdict(wire: &mut File, frame: &[u8], is_ended: bool) {
     }
 }
 
+/// The verifier is stricter with an agent that has only these. Programs that the thread starts have all again.
+pub fn keep_only_the_units_capabilities() {
+    let unit = include_str!("../../../../packaging/systemd/crosstap-tap@.service");
+    let names = unit.lines().find_map(|line| line.strip_prefix("AmbientCapabilities=")).unwrap();
+    let effective = names.split(' ').map(|name| CapabilitySet::from_name(&name[4..]).unwrap()).collect();
+    set_capabilities(None, CapabilitySets { effective, ..capabilities(None).unwrap() }).unwrap();
+}
+
 fn can_count_verdicts() -> bool {
     enter_namespace() && crosstap_testkit::find_program("ethtool").is_some()
 }
 
 /// The time, length on the wire and bytes of each frame until now. There is no gap.
-fn read_all(interface: &mut Interface) -> Vec<(CaptureTime, u32, Vec<u8>)> {
+pub fn read_all(interface: &mut Interface) -> Vec<(CaptureTime, u32, Vec<u8>)> {
     let (until, mut frames) = (now(), Vec::new());
     loop {
         let round = interface.poll().unwrap();
@@ -117,7 +125,7 @@ fn wrappings(is_v6: bool, packet: &[u8]) -> Vec<Vec<u8>> {
 }
 
 /// Frames with TCP in one wrapping of each kind, and in ERSPAN around that.
-fn wrapped_frames(options: u8, payload: usize) -> Vec<Vec<u8>> {
+pub fn wrapped_frames(options: u8, payload: usize) -> Vec<Vec<u8>> {
     let mut frames = Vec::new();
     for (outer, inner) in [(false, false), (false, true), (true, false), (true, true)] {
         for once in wrappings(outer, &typed_ip(inner, 6, &tcp(options, payload))) {
@@ -134,9 +142,7 @@ fn of_long_tcp_in_the_usual_wrappings_exactly_the_headers_are_kept_even_without_
     }
     let mut wire = raw_pair();
     ip("link set dev b mtu 9000");
-    // The verifier is stricter with an agent that has only what its unit grants.
-    let granted = CapabilitySet::BPF | CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW;
-    set_capabilities(None, CapabilitySets { effective: granted, ..capabilities(None).unwrap() }).unwrap();
+    keep_only_the_units_capabilities();
     let mut interface = Interface::open("b", XDP).unwrap();
     let shapes = (0..=90).map(|payload| (0, payload)).chain([(3, 0), (3, 1), (10, 5), (0, 1200), (3, 8500)]);
     for some in Vec::from_iter(shapes).chunks(24) {

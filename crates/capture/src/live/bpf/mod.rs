@@ -4,6 +4,7 @@ mod map;
 mod program;
 mod ring_buffer;
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
@@ -23,6 +24,19 @@ pub fn attach_xdp(program: &OwnedFd, index: c_int) -> io::Result<OwnedFd> {
     const IN_DRIVER: u32 = 1 << 2;
     // SAFETY: the request has no pointers.
     unsafe { create(BPF_LINK_CREATE, &[program.as_raw_fd() as u32, index as u32, BPF_XDP, IN_DRIVER]) }
+}
+
+/// The number by which the kernel knows a program.
+pub fn program_id(program: &OwnedFd) -> io::Result<u32> {
+    const BPF_OBJ_GET_INFO_BY_FD: c_int = 15;
+    #[repr(C)]
+    struct Request(c_int, Cell<u32>, u64);
+    // A `struct bpf_prog_info` begins with the type and the number.
+    let mut info = [0u32; 2];
+    let request =
+        Request(program.as_raw_fd(), Cell::new(size_of_val(&info) as u32), info.as_mut_ptr() as u64);
+    // SAFETY: the kernel writes at most that many bytes to `info`, and their number to the cell.
+    unsafe { call(BPF_OBJ_GET_INFO_BY_FD, &request) }.map(|_| info[1])
 }
 
 /// # Safety

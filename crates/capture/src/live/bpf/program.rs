@@ -1,15 +1,19 @@
 //! An assembler for eBPF (RFC 9669).
 
+use std::ffi::CStr;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use libc::{
-    BPF_ABS, BPF_ADD, BPF_H, BPF_IMM, BPF_JA, BPF_JGT, BPF_JMP, BPF_K, BPF_LD, BPF_LDX, BPF_MEM, BPF_ST,
-    BPF_STX, BPF_X, c_int,
+    BPF_ABS, BPF_ADD, BPF_AND, BPF_H, BPF_IMM, BPF_JA, BPF_JGT, BPF_JMP, BPF_K, BPF_LD, BPF_LDX, BPF_MEM,
+    BPF_ST, BPF_STX, BPF_X, c_int,
 };
 
 use self::Operand::{In, Number};
 use super::{Map, create};
+
+/// The verifier logs only the path that it rejects. Before Linux 6.4 it would cut off the end of a longer log.
+const LOG_BYTES: usize = 4 << 20;
 
 const BPF_ALU64: u32 = 0x07;
 const BPF_ATOMIC: u32 = 0xc0;
@@ -191,6 +195,16 @@ impl Program {
         self.load(BPF_DW, RESULT, place).compute(BPF_ADD, RESULT, more).publish(place, RESULT)
     }
 
+    /// Changes no number from 1 to `most`, which is a power of two, and puts any other in that range.
+    ///
+    /// A helper's length needs this. Without `CAP_PERFMON`, the verifier also follows branches that the processor may guess
+    /// wrongly, and before Linux 6.17 it rejects a program that only a branch keeps safe.
+    pub fn confine(&mut self, length: Register, most: u32) -> &mut Program {
+        assert!(most.is_power_of_two());
+        self.compute(BPF_ADD, length, Number(-1)).compute(BPF_AND, length, Number(most as i32 - 1));
+        self.compute(BPF_ADD, length, Number(1))
+    }
+
     pub fn labels<const N: usize>(&mut self) -> [Label; N] {
         self.labels.extend([None; N]);
         std::array::from_fn(|number| Label(self.labels.len() - N + number))
@@ -270,6 +284,17 @@ impl Program {
     }
 
     fn load_as(&self, kind: u32, flags: u32) -> io::Result<OwnedFd> {
+        // The log slows the verifier down, so only a second try keeps one.
+        self.try_load(kind, flags, &mut []).or_else(|_| {
+            let mut log = vec![0; LOG_BYTES];
+            self.try_load(kind, flags, &mut log).map_err(|error| match reason_in(&log) {
+                Some(reason) => io::Error::other(format!("the verifier says: {reason}")),
+                None => error,
+            })
+        })
+    }
+
+    fn try_load(&self, kind: u32, flags: u32, log: &mut [u8]) -> io::Result<OwnedFd> {
         const BPF_PROG_LOAD: c_int = 5;
         #[repr(C)]
         struct Request {
@@ -277,7 +302,10 @@ impl Program {
             count: u32,
             instructions: u64,
             licence: u64,
-            log_and_version: [u32; 5],
+            log_level: u32,
+            log_bytes: u32,
+            log: u64,
+            version: u32,
             flags: u32,
             name: [u8; 16],
         }
@@ -287,11 +315,33 @@ impl Program {
             count: instructions.len() as u32,
             instructions: instructions.as_ptr() as u64,
             licence: c"MIT OR Apache-2.0".as_ptr() as u64,
-            log_and_version: [0; 5],
+            log_level: (!log.is_empty()).into(),
+            log_bytes: log.len() as u32,
+            log: if log.is_empty() { 0 } else { log.as_mut_ptr() as u64 },
+            version: 0,
             flags,
             name: *b"crosstap\0\0\0\0\0\0\0\0",
         };
-        // SAFETY: the instructions and the licence outlive the call.
+        // SAFETY: the instructions, the licence and the log outlive the call.
         unsafe { create(BPF_PROG_LOAD, &request) }
+    }
+}
+
+/// The last line of a verifier's log, apart from its statistics.
+fn reason_in(log: &[u8]) -> Option<&str> {
+    let text = CStr::from_bytes_until_nul(log).ok()?.to_str().ok()?;
+    text.lines().rfind(|line| !line.is_empty() && !line.starts_with("processed "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_that_is_rejected_gives_the_verifiers_reason() {
+        if crosstap_testkit::enter_namespace() {
+            let error = Program::default().exit(In(FRAME)).load_as_socket_filter().unwrap_err();
+            assert_eq!(error.to_string(), "the verifier says: R6 !read_ok");
+        }
     }
 }

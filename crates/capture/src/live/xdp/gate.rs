@@ -74,7 +74,7 @@ pub struct Board {
     /// The recorders, by seat.
     pub recorders: Map,
     memory: Mapping,
-    cpus: usize,
+    pub cpus: usize,
 }
 
 impl Board {

@@ -5,7 +5,7 @@
 //! length of a header has its own branch.
 
 use crosstap_packet::{BEFORE_IP, UdpTunnel};
-use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_OR, BPF_RSH, BPF_SUB, BPF_W};
+use libc::{BPF_ADD, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JSET, BPF_RSH, BPF_SUB, BPF_W};
 
 use crate::live::bpf::Operand::{self, In, Number};
 use crate::live::bpf::{ARGUMENTS, BPF_JNE, FRAME, Label, Program, RESULT, Register};
@@ -24,11 +24,14 @@ const MOST_LABELS: usize = 5;
 /// that it was not told of.
 const UNKNOWN_BYTES: i32 = 200;
 
-// What a UDP port says of its datagram.
-const VXLAN: u8 = 1;
-const GTP_U: u8 = 2;
-const OTHER_TUNNEL: u8 = 4;
-const QUIC: u8 = 8;
+/// What a UDP port says of its datagram.
+#[derive(Clone, Copy)]
+enum Meaning {
+    GtpU,
+    Vxlan,
+    Quic,
+    OtherTunnel,
+}
 
 const NEXT: Register = ARGUMENTS[0];
 const END: Register = ARGUMENTS[1];
@@ -182,14 +185,16 @@ impl Walk<'_> {
         let [unknown, vxlan, gtp_u, other_protocol] = self.program.labels();
         self.program.jump_if((WORD, BPF_JEQ, Number(libc::IPPROTO_ESP)), unknown);
         self.program.jump_if((WORD, BPF_JNE, Number(libc::IPPROTO_UDP)), other_protocol);
-        set_meaning(self.program, OTHER, 0, |port| UdpTunnel::on(port, 0));
-        set_meaning(self.program, WORD, 2, |port| UdpTunnel::on(0, port));
-        self.program.compute(BPF_OR, WORD, In(OTHER));
-        for (meaning, label) in [(GTP_U, gtp_u), (VXLAN, vxlan), (0, unknown)] {
-            self.program.jump_if((WORD, BPF_JEQ, Number(meaning.into())), label);
-        }
-        self.program.jump_if((WORD, BPF_JNE, Number(QUIC.into())), self.unusual);
-        self.program.compute(BPF_ADD, KEPT, Number(20)).jump(self.done);
+        // The ports must not disagree. A meaning in a register would make branches whose outcome the verifier knows, and
+        // without `CAP_PERFMON` it follows the other way of each too, which doubles its work many times over.
+        let [from_gtp_u, from_quic, quic] = self.program.labels();
+        let (unusual, [sources, destinations]) = (self.unusual, ports_with_meanings());
+        branch_by_port(self.program, 0, &sources, [from_gtp_u, unusual, from_quic, unusual]);
+        branch_by_port(self.program, 2, &destinations, [gtp_u, vxlan, quic, unusual]).jump(unknown);
+        branch_by_port(self.program.place(from_gtp_u), 2, &destinations, [gtp_u, unusual, unusual, unusual])
+            .jump(gtp_u);
+        branch_by_port(self.program.place(from_quic), 2, &destinations, [unusual, unusual, quic, unusual]);
+        self.program.place(quic).compute(BPF_ADD, KEPT, Number(20)).jump(self.done);
         self.program.place(unknown).compute(BPF_ADD, KEPT, Number(UNKNOWN_BYTES)).jump(self.done);
 
         self.program.place(vxlan);
@@ -236,23 +241,32 @@ impl Walk<'_> {
     }
 }
 
-/// Says what the port at this place means. A table would miss the cache on clients' random ports.
-fn set_meaning(program: &mut Program, to: Register, at: i16, tunnel_on: impl Fn(u16) -> Option<UdpTunnel>) {
-    let meaning = |port| match tunnel_on(port) {
-        Some(UdpTunnel::Vxlan) => VXLAN,
-        Some(UdpTunnel::GtpU) => GTP_U,
-        Some(_) => OTHER_TUNNEL,
-        None => QUIC * u8::from(port == 443),
-    };
-    let [found] = program.labels();
-    program.load(BPF_H, RESULT, (NEXT, at));
-    for wanted in [GTP_U, VXLAN, QUIC, OTHER_TUNNEL] {
-        program.set(to, Number(wanted.into()));
-        for port in (0..=u16::MAX).filter(|&port| meaning(port) == wanted) {
-            program.jump_if((RESULT, BPF_JEQ, be16(port)), found);
-        }
-    }
-    program.set(to, Number(0)).place(found);
+/// Those that have one as a source, and as a destination. The usual ones come first.
+fn ports_with_meanings() -> [Vec<(u16, Meaning)>; 2] {
+    [|port| UdpTunnel::on(port, 0), |port| UdpTunnel::on(0, port)].map(|tunnel_on| {
+        let meaning = |port| match tunnel_on(port) {
+            Some(UdpTunnel::Vxlan) => Some(Meaning::Vxlan),
+            Some(UdpTunnel::GtpU) => Some(Meaning::GtpU),
+            Some(_) => Some(Meaning::OtherTunnel),
+            None => (port == 443).then_some(Meaning::Quic),
+        };
+        let mut ports = Vec::from_iter((0..=u16::MAX).filter_map(|port| Some((port, meaning(port)?))));
+        ports.sort_by_key(|&(_, meaning)| meaning as u8);
+        ports
+    })
+}
+
+/// Jumps to the label for the [`Meaning`] of the port at this place, if it has one. A table would miss the cache on
+/// clients' random ports.
+fn branch_by_port<'a>(
+    program: &'a mut Program,
+    at: i16,
+    ports: &[(u16, Meaning)],
+    labels: [Label; 4],
+) -> &'a mut Program {
+    ports.iter().fold(program.load(BPF_H, WORD, (NEXT, at)), |program, &(port, meaning)| {
+        program.jump_if((WORD, BPF_JEQ, be16(port)), labels[meaning as usize])
+    })
 }
 
 fn skip(program: &mut Program, bytes: i32) -> &mut Program {

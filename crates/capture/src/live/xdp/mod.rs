@@ -13,6 +13,7 @@ mod recorder;
 mod seat;
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,10 +23,11 @@ use self::alarm::Alarm;
 use self::bypass::Bypass;
 pub(super) use self::entries::Entries;
 pub(super) use self::gate::LEASE;
-use self::gate::SEATS;
+use self::gate::{Board, SEATS};
 use self::keeper::Keeper;
 pub(super) use self::lane::Lane;
 use self::lane::Pool;
+use self::port::NewPort;
 pub(super) use self::port::Port;
 use self::seat::Seat;
 pub(super) use self::seat::is_any_taken as has_agents;
@@ -46,20 +48,42 @@ pub(super) struct Xdp {
     began: Instant,
 }
 
-impl Xdp {
-    /// Every frame that is stamped after it has returned is recorded or counted.
-    pub fn start(port: Port, index: c_int, bytes: usize) -> io::Result<Xdp> {
-        let (pool, port) = (Arc::new(Pool::new(bytes, port.cpus)?), Arc::new(port));
-        let seat = (0..SEATS).find_map(|number| Seat::take(port.gate, number));
+/// What one agent adds to a port's gate.
+struct Recording {
+    pool: Arc<Pool>,
+    seat: Seat,
+    alarm: Alarm,
+    recorder: OwnedFd,
+}
+
+impl Recording {
+    fn load(board: &Board, gate: u32, bytes: usize) -> io::Result<Recording> {
+        let pool = Arc::new(Pool::new(bytes, board.cpus)?);
+        let seat = (0..SEATS).find_map(|number| Seat::take(gate, number));
         let seat = seat.ok_or(io::Error::from_raw_os_error(libc::EUSERS))?;
         let alarm = Alarm::new(pool.count)?;
-        let recorder = recorder::recorder(&port.board, &pool, &alarm, seat.number).load_as_xdp()?;
+        let recorder = recorder::recorder(board, &pool, &alarm, seat.number).load_as_xdp()?;
+        Ok(Recording { pool, seat, alarm, recorder })
+    }
+}
+
+impl Xdp {
+    /// Captures at a port that it has `joined`, or else attaches a gate, once the kernel has accepted all programs.
+    /// Every frame that is stamped after it has returned is recorded or counted.
+    pub fn start(joined: Option<Port>, index: c_int, bytes: usize) -> io::Result<Xdp> {
+        let (Recording { pool, seat, alarm, recorder }, port) = match joined {
+            Some(port) => (Recording::load(&port.board, port.gate, bytes)?, Arc::new(port)),
+            None => {
+                let port = NewPort::load()?;
+                (Recording::load(&port.board, port.gate, bytes)?, Arc::new(port.attach(index)?))
+            }
+        };
         port.board.add_mirror_ports();
         port.board.put_recorder(seat.number, &recorder)?;
         Ok(Xdp {
             keeper: Keeper::start(&port, seat, index)?,
             memory: Arc::clone(&pool.memory),
-            lanes: (0..port.cpus).map(|cpu| Lane::new(&pool, cpu)).collect(),
+            lanes: (0..port.board.cpus).map(|cpu| Lane::new(&pool, cpu)).collect(),
             bypass: Bypass::new(port.board.tallies()),
             is_bypassed: false,
             began: Instant::now(),

@@ -9,7 +9,6 @@ use super::gate::{Board, LEASE};
 use super::seat::{self, SHARED};
 use crate::live::bpf::{self, Map};
 use crate::live::clock::stamp_clock_ns;
-use crate::live::link::{LinkId, Links};
 use crate::live::socket::Socket;
 
 pub struct Port {
@@ -17,41 +16,45 @@ pub struct Port {
     attachment: OwnedFd,
     /// A packet socket that keeps the port in promiscuous mode, and has the board's [tally](Board::tally).
     promiscuity: OwnedFd,
-    pub cpus: usize,
     /// The number by which the kernel knows the gate.
     pub gate: u32,
 }
 
-impl Port {
-    /// Attaches a new gate. A card then restarts its queues.
-    pub fn open(links: &mut Links, index: c_int) -> io::Result<Port> {
-        let (cpus, socket) = (possible_cpus()?, Socket::new(true)?);
-        let board = Board::new(cpus)?;
+/// A port's programs, which the kernel has accepted, and which the port does not have yet.
+pub struct NewPort {
+    pub board: Board,
+    program: OwnedFd,
+    socket: Socket,
+    pub gate: u32,
+}
+
+impl NewPort {
+    pub fn load() -> io::Result<NewPort> {
+        let (board, socket) = (Board::new(possible_cpus()?)?, Socket::new(true)?);
         socket.set_loaded_filter(&board.tally().load_as_socket_filter()?)?;
+        let program = board.gate().load_as_xdp()?;
+        Ok(NewPort { board, gate: bpf::program_id(&program)?, program, socket })
+    }
+
+    /// A card then restarts its queues.
+    pub fn attach(self, index: c_int) -> io::Result<Port> {
+        let NewPort { board, program, socket, gate } = self;
         // A frame that passes before the socket is bound would hide one that misses the gate.
         board.drop_until(stamp_clock_ns() + LEASE.as_nanos() as u64);
-        let attachment = bpf::attach_xdp(&board.gate().load_as_xdp()?, index)?;
+        let attachment = bpf::attach_xdp(&program, index)?;
         socket.bind(index, libc::ETH_P_ALL as u16)?;
         board.drop_until(0);
         socket.set_promiscuous(index)?;
-        let gate = links
-            .get(LinkId::here(index))?
-            .and_then(|link| link.xdp_program)
-            .ok_or(io::ErrorKind::NotFound)?;
-        Ok(Port { board, attachment, promiscuity: socket.into(), cpus, gate })
+        Ok(Port { board, attachment, promiscuity: socket.into(), gate })
     }
+}
 
+impl Port {
     /// That of the agents that share this gate. `None` if none of them answers.
     pub fn join(gate: u32) -> io::Result<Option<Port>> {
         let Some([board, recorders, attachment, promiscuity]) = seat::ask(gate) else { return Ok(None) };
-        let cpus = possible_cpus()?;
-        Ok(Some(Port {
-            board: Board::of(Map(board), Map(recorders), cpus)?,
-            attachment,
-            promiscuity,
-            cpus,
-            gate,
-        }))
+        let board = Board::of(Map(board), Map(recorders), possible_cpus()?)?;
+        Ok(Some(Port { board, attachment, promiscuity, gate }))
     }
 
     pub fn descriptors(&self) -> [BorrowedFd<'_>; SHARED] {

@@ -62,7 +62,10 @@ fn find_room(program: &mut Program, pool: &Pool, alarm: &Alarm, full: Label) {
         program.compute(BPF_AND, PLACE, Number((CHUNK_BYTES - ENTRY_BYTES) as i32));
     };
     look(program);
-    program.set_sum(first, USED, OTHER_BYTES as i32).rarely((first, BPF_JGT, In(PLACE)), |program| {
+    // Were this a copy of `USED` plus a number, the test would bound `USED` on one way only. Without `CAP_PERFMON`, what
+    // is added to a pointer must have the same bounds on all ways.
+    program.set(first, Number(OTHER_BYTES as i32)).compute(BPF_ADD, first, In(USED));
+    program.rarely((first, BPF_JGT, In(PLACE)), |program| {
         program.set_map(first, &pool.free).set_sum(second, LANE, state::SPARE.into());
         program.call(helper::MAP_POP_ELEM).jump_if((RESULT, BPF_JNE, Number(0)), full);
         // The old chunk ends in the new one's number, and its own last place.
@@ -150,6 +153,7 @@ fn copy(program: &mut Program, copied: Label) {
                 .set(first, In(FRAME))
                 .set(second, Number(0))
                 .set(third, In(TARGET))
+                .confine(len, OTHER_BYTES)
                 .call(helper::XDP_LOAD_BYTES)
         });
         program.load(BPF_DW, NEXT_HEAD, (LANE, state::NEXT_HEAD)).jump(copied)
