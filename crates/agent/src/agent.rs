@@ -310,7 +310,7 @@ impl Supervisor<'_> {
 /// Decides when a tap is over, and whether it succeeded.
 struct EndDetector {
     began: Instant,
-    /// When a live tap stopped capturing.
+    /// When a live tap stopped capturing, or was replaced.
     stopped: Option<Instant>,
     live: bool,
 }
@@ -319,7 +319,7 @@ impl EndDetector {
     fn check(&mut self, state: &SharedTapState) -> Option<anyhow::Result<()>> {
         let SharedTapState { buffer, .. } = state;
         if buffer.replaced_from().is_some() {
-            return Some(Ok(()));
+            return (!buffer.awaits_last_acks() || self.is_overdue()).then_some(Ok(()));
         }
         if let Some(reason) = buffer.rejection() {
             return Some(Err(anyhow!("the cluster turned this agent away: {reason}")));
@@ -344,7 +344,7 @@ impl EndDetector {
             });
         }
         if state.closing || (source_ended && !state.finished) {
-            let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > FINAL_ACK_WAIT;
+            let overdue = self.is_overdue();
             // In an outage the next agent sends the rest. It must not begin within this one's last step.
             if source_ended && buffer.is_in_outage() && wall_time().as_capture() >= buffer.captured() {
                 return Some(Ok(()));
@@ -354,6 +354,11 @@ impl EndDetector {
                 .then_some(Ok(()));
         }
         None
+    }
+
+    /// The first call starts the wait for the last acks.
+    fn is_overdue(&mut self) -> bool {
+        self.stopped.get_or_insert_with(Instant::now).elapsed() > FINAL_ACK_WAIT
     }
 }
 

@@ -92,11 +92,8 @@ fn take_over(times: usize, profile: &str, options: &str, expected_path: &str) {
     let sent = mirrored.play(port, |mirrored| {
         let before = mirrored.goes_on();
         for _ in 0..times {
-            assert!(
-                !std::mem::replace(&mut agent, mirrored.agent(&["--take-over"]))
-                    .succeeds()
-                    .contains("spooled")
-            );
+            let log = std::mem::replace(&mut agent, mirrored.agent(&["--take-over"])).succeeds();
+            assert!(!log.contains("spooled"), "{log}\nIts successor printed:\n{}", agent.process.output());
         }
         watched_until = capture_now();
         thread::sleep(IDLE_TIMEOUT + Duration::from_secs(1));

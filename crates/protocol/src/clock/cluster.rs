@@ -56,7 +56,6 @@ pub struct ClusterClock {
     nodes: BTreeMap<usize, HeardNode>,
     /// The cluster's committed position, from the latest message.
     position: CaptureTime,
-    first_heard_at: Option<SteadyTime>,
     voted_at: SteadyTime,
     estimate: Option<Estimate>,
     /// The first result, while only this host vouches for it: no other has been heard, and nothing committed since.
@@ -76,7 +75,6 @@ impl ClusterClock {
             max_skew,
             nodes: BTreeMap::new(),
             position: CaptureTime::ZERO,
-            first_heard_at: None,
             voted_at: SteadyTime::ZERO,
             estimate: None,
             unconfirmed: None,
@@ -84,7 +82,7 @@ impl ClusterClock {
     }
 
     pub fn has_heard_a_node(&self) -> bool {
-        self.first_heard_at.is_some()
+        !self.nodes.is_empty()
     }
 
     /// Whether [`read`](Self::read) gives a result. Once it does, it always will.
@@ -106,7 +104,6 @@ impl ClusterClock {
         heard.taps.splice(..0, clocks.taps.iter().copied().map(remote));
         heard.taps.truncate(TAPS_PASSED_ON);
         self.position = clocks.position;
-        self.first_heard_at.get_or_insert(now.steady);
 
         let own = self.own.sample(now);
         if self.estimate.is_none() || now.steady >= self.voted_at + VOTE_INTERVAL {
@@ -167,8 +164,10 @@ impl ClusterClock {
         let has_heard_enough =
             !is_alone || (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps);
         let has_waited =
-            self.first_heard_at.is_some_and(|first| steady >= first + FIRST_VOTE) && !latest.awaits_taps;
-        if self.estimate.is_some() || (has_heard_enough && (winner.is_clear || has_waited)) {
+            self.nodes.values().any(|node| node.clock.followed_for >= FIRST_VOTE) && !latest.awaits_taps;
+        // Clocks that are behind this host's may only have been read late.
+        let is_clear = winner.is_clear && own.wall <= winner.time + winner.transit + self.max_skew;
+        if self.estimate.is_some() || (has_heard_enough && (is_clear || has_waited)) {
             let first_time = self.estimate.is_none().then_some(winner.time);
             self.unconfirmed = self.unconfirmed.or(first_time).filter(|_| is_alone);
             let offset = steady.offset_to(winner.time);

@@ -194,6 +194,34 @@ fn a_step_that_an_independent_clock_confirms_is_believed_at_once() {
 }
 
 #[test]
+fn a_tap_that_reads_its_first_messages_late_does_not_take_its_clock_for_wrong() {
+    // When it reads the messages that each node has sent at 0, 0.25, 0.5 s and so on. It reads later ones at once.
+    for (nodes, reads_ms) in [(1, &[4000, 5500][..]), (1, &[4000, 5500, 7000]), (3, &[4000])] {
+        let id = ClockId { host: 9, process: 9 };
+        let mut clock = ClusterClock::new(id, 250 * MILLISECOND, right(9).now(Micros::ZERO));
+        for tick in 0..40 {
+            let sent = tick as u64 * SECOND / 4;
+            let now = right(9).now(sent.max(reads_ms[tick.min(reads_ms.len() - 1)] * MILLISECOND));
+            for node in 0..nodes {
+                let sample = right(node as u64).clock(node).sample(right(0).now(sent));
+                let position = CaptureTime::ZERO;
+                let message = Clocks {
+                    node: sample,
+                    taps: Vec::new(),
+                    node_count: nodes,
+                    position,
+                    awaits_taps: false,
+                };
+                clock.handle_clocks(node, &message, MILLISECOND, now);
+                let latest = clock.read_or_guess(now).latest(250 * MILLISECOND);
+                assert!(now.wall.as_capture() <= latest, "message {tick} after reads at {reads_ms:?}");
+            }
+        }
+        assert!(clock.is_known());
+    }
+}
+
+#[test]
 fn a_suspended_host_has_not_stepped() {
     let mut clock = right(0).clock(0);
     let resumed = Now { steady: SteadyTime::ZERO + SECOND, ..right(0).now(8 * 3600 * SECOND) };

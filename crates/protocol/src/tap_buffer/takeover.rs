@@ -68,6 +68,12 @@ impl TapBuffer {
         self.replaced_from
     }
 
+    /// Whether it has been replaced, and a node that has not heard of that may yet answer what the successor lacks.
+    pub fn awaits_last_acks(&self) -> bool {
+        self.replaced_from.zip(self.oldest()).is_some_and(|(from, oldest)| oldest < from)
+            && self.is_welcome_anywhere()
+    }
+
     /// Lets go of the slices from `from` on, which the tap's other agent delivers. Call it only at the agent's end.
     pub fn leave_to_other_agent(&mut self, from: CaptureTime) {
         self.release_overlap(from..CaptureTime::MAX, false);

@@ -135,6 +135,42 @@ fn a_replaced_agent_keeps_only_what_its_successor_lacks() {
     assert_eq!(Vec::from_iter(buffer.unacked().map(|(step, _)| *step)), [at(10)]);
 }
 
+#[test]
+fn each_node_hears_from_when_a_successor_is_whole_before_it_hears_its_hello() {
+    let buffer = &mut tap(true);
+    buffer.hold(HOST);
+    push(buffer, 10);
+    buffer.handle_connected(0);
+    assert!(matches!(sent(buffer, 0)[..], [ToNode::Holding(holding)] if holding.from.is_none()));
+    // The capture was held up, and the cluster was not.
+    push(buffer, 11);
+    assert!(may_take_over_after(buffer, 0, running(12)));
+    buffer.take_over();
+    buffer.handle_connected(1);
+    for node in 0..2 {
+        let sent = sent(buffer, node);
+        assert!(matches!(sent[..2], [ToNode::Holding(last), ToNode::Hello(_)] if last.from == Some(at(11))));
+    }
+}
+
+#[test]
+fn a_replaced_agent_waits_for_the_nodes_that_may_yet_answer_what_its_successor_lacks() {
+    let last_words: [fn(&mut TapBuffer); 3] = [
+        |buffer| buffer.hear(1, ack(1, 11, Spans::default())),
+        |buffer| buffer.hear(1, ToTap::Replaced { from: at(11) }),
+        |buffer| buffer.handle_disconnected(1),
+    ];
+    for last_word in last_words {
+        let buffer = &mut tap(true);
+        (0..2).for_each(|node| connect(buffer, node));
+        (10..14).for_each(|second| push(buffer, second));
+        buffer.hear(0, ToTap::Replaced { from: at(11) });
+        assert!(buffer.awaits_last_acks());
+        last_word(buffer);
+        assert!(!buffer.awaits_last_acks());
+    }
+}
+
 /// One movable packet in the step that begins at `second`. It may belong to `near_s`, or to just before that.
 fn push_movable(buffer: &mut TapBuffer, second: u64, near_s: Option<u64>) {
     let time = near_s.map_or(at(second) + SECOND / 2, at);
