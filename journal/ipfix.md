@@ -14,11 +14,11 @@ Carriers have flow collectors already, and a model that tried 0.8.0 as an operat
 ## Delivery
 
 - **TCP.** A write that returns proves nothing. A host that closes with unread bytes resets the connection, so a clean close after ours proves that the collector read them. That costs a connection for each batch.
-- **UDP.** A connected socket hears of ICMP's "port unreachable", so the shipper waits for a collector that is down. Errors come late, and one fails all batches under way.
+- **UDP.** A connected socket hears of ICMP's "port unreachable", so the shipper waits for a collector that is down. Errors come late [and seldom](bugs/ipfix-drained-into-a-stopped-collector.md), and one fails all files that are not yet confirmed.
 - **Templates in every datagram** take about a tenth of its bytes. The usual timer would lose all records between a collector's start and the next template.
 - **The rate.** On a busy machine, nfdump with its default socket buffer lost 0.2 to 1.1% at about 57,000 records a second, 5 to 12% at 140,000, and up to 0.07% at 20,000. With 8 MB it lost none at 100,000.
   So no default is safe for every collector, and the manual asks for the buffer. Full load makes far more, and needs `--rate`, `--sample` or several collectors.
-- **Waiting 100 ms for a refusal after every batch** held one file to 150,000 records a second. Now TCP waits two round trips, and UDP only after a batch that is not full: 1.4 to 1.7 M a second over TCP.
+- **Waiting 100 ms for a refusal after every batch** held one file to 150,000 records a second. Now TCP waits two round trips, and UDP beside the next files: 1.4 to 1.7 M a second over TCP.
 
 ## Sampling and filters
 

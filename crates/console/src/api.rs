@@ -170,8 +170,15 @@ async fn records(
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
         Err(_) => Some("time"),
     };
-    if found.count == 0 && stopped_by.is_none() && api.table.is_none() {
-        filter.check_names(&sink).await?;
+    if found.count == 0 && stopped_by.is_none() {
+        match &api.table {
+            None => filter.check_names(&sink).await?,
+            Some(table) => found.problems.extend(
+                timeout(SEARCH_TIME, table.unknown_tap(&filter))
+                    .await
+                    .unwrap_or_else(|_| Ok(Some(silence())))?,
+            ),
+        }
     }
     let expired = match &api.table {
         Some(table) => timeout(RECEIPTS_TIME, table.expiry_note(filter.time))

@@ -14,11 +14,22 @@ pub trait Target {
     const HAS_BLOCKS: bool = false;
 
     /// Returns once the target has the whole batch. It may have been given the batch before. One that has blocks returns
-    /// the batch's, unless it does not keep that.
+    /// the batch's.
     async fn send(
         &self,
         batch: &mut <Self::Packer as Packer>::Batch,
     ) -> Result<Option<Block>, DeliveryFailure>;
+
+    /// Comes before a file's first batch, and fails while the target is known to be away. Its answer is for
+    /// [`Target::confirm`].
+    async fn begin_file(&self) -> Result<u64, DeliveryFailure> {
+        Ok(0)
+    }
+
+    /// For a target whose refusals come late: fails if the file that began so must be sent again. Others are sent meanwhile.
+    async fn confirm(&self, _began: u64) -> anyhow::Result<()> {
+        Ok(())
+    }
 
     /// Tells of a gap that may mark records which were sent without it. A table gets them with its statements instead.
     /// A target that takes only records leaves it to the log.

@@ -41,8 +41,8 @@ pub use progress::{Pace, Progress, Stated};
 pub use records::read_records;
 pub use retention::{Expirer, Retention, Swept, reopen_expired_minutes};
 pub use shippers::{
-    Block, Lifetime, Receipt, ReceiptList, Registration, ShipperCursor, Shippers, Standing, TABLE_ID_PREFIX,
-    folder_of,
+    Block, Held, Lifetime, Receipt, ReceiptList, Registration, ShipperCursor, Shippers, Standing,
+    TABLE_ID_PREFIX, folder_of,
 };
 pub use store::{Claim, DirectoryId, Sink, SinkError};
 pub use summaries::{SETTLED_MINUTES, first_unkept_minute, read_minute, roll_up, roll_up_before};

@@ -125,6 +125,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 Some(doubt) if printed == 0 && limit > 0 => problems.push(doubt),
                 doubt => notes.extend(doubt.map(|doubt| doubt.text)),
             }
+            if printed == 0 && limit > 0 {
+                problems.extend(table.unknown_tap(&args.filter).await?);
+            }
             if printed < limit {
                 notes.push(NO_PAUSES.into());
             }

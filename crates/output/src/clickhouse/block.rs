@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crosstap_export::Labels;
 use crosstap_export::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
 use crosstap_record::Record;
-use crosstap_sink::Block;
+use crosstap_sink::{Block, Held};
 use crosstap_timing::{CaptureTime, SECOND};
 use siphasher::sip::SipHasher;
 
@@ -57,7 +57,7 @@ impl Packer for BlockNamer {
     fn finish(self, origin: &str) -> Block {
         let id = SipHasher::new().hash(format!("{origin} {}", self.rows).as_bytes());
         let [first, last] = [self.earliest, self.latest].map(|time| time.since_zero() / SECOND);
-        Block { id, rows: self.rows as u64, first, last, lifetime: None }
+        Block { id, rows: self.rows as u64, first, last, lifetime: None, held: Held::Whole }
     }
 }
 

@@ -3,7 +3,7 @@
 //! The table itself says whether it has a block, however long ago that was sent. What it cannot show is an insert that is
 //! still on its way, from a shipper that has died or given up. The server's deduplication token covers that.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use anyhow::anyhow;
 use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_report::spans_text;
-use crosstap_sink::{Block, Lifetime, TABLE_ID_PREFIX};
+use crosstap_sink::{Block, Held, Lifetime, TABLE_ID_PREFIX};
 use siphasher::sip::SipHasher;
 
 use super::block::{BlockPacker, NativeBlock};
@@ -96,6 +96,16 @@ impl Inserter {
         )
     }
 
+    /// Whether this server is the one for that record file.
+    pub fn holds(&self, path: &str) -> bool {
+        self.table.place.holds(path)
+    }
+
+    /// Its [id](Inserter::id), if that tells this table from all others. Two services' shared tables of one name have the same id.
+    pub fn unique_id(&self) -> Option<String> {
+        (self.engine != Engine::Shared).then(|| self.id())
+    }
+
     /// Fails if the address has come to lead to another server.
     pub async fn check_server(&self) -> Result<(), DeliveryFailure> {
         self.ask(async |client| self.trust(&Server::ask(client).await?.0)).await
@@ -130,14 +140,25 @@ impl Inserter {
                 (self.definition(client).await?, lock(&self.earlier_rules).clone());
             let mut found = Comparison::make(client, &self.table, &definition, blocks).await?;
             if let Some(ttl) = earlier_rules {
-                let missing = Vec::from_iter(found.missing.values().copied());
+                let lacking = Vec::from_iter(found.missing.values().chain(found.thinned.values()).copied());
                 let earlier = Definition { ttl, ..definition };
-                found
-                    .expired
-                    .extend(Comparison::make(client, &self.table, &earlier, &missing).await?.expired);
+                let then = Comparison::make(client, &self.table, &earlier, &lacking).await?;
+                found.expired.extend(then.expired);
+                found.thinned = then.thinned;
                 found.missing.retain(|id, _| !found.expired.contains(id));
             }
             Ok(found)
+        })
+        .await
+    }
+
+    /// The ids of those of the blocks that the table lacks, and would delete at once.
+    pub async fn unwanted(&self, blocks: &[Block]) -> Result<HashSet<u64>, DeliveryFailure> {
+        if blocks.is_empty() {
+            return Ok(HashSet::new());
+        }
+        self.ask(async |client| {
+            Ok(Comparison::make(client, &self.table, &self.definition(client).await?, blocks).await?.expired)
         })
         .await
     }
@@ -307,19 +328,23 @@ impl Target for Inserter {
                 ask(table, self.await_replica(client)).await?;
                 state = ask(table, self.state_of(client, &definition, &block)).await?;
             }
+            let ended = Lifetime { end: 0, rules: definition.ttl.checksum() };
             match (state, tokens.next()) {
                 (BlockState::Stored, _) => {
                     let lifetimes =
                         ask(table, presence::lifetimes(client, table, &definition, &[block])).await?;
                     // A rule may have deleted all its rows just now.
                     let selects_rows = definition.ttl.selects_rows(&definition.other_columns());
-                    let lifetime = lifetimes.get(&block.id).copied();
-                    return Ok((lifetime.is_some() || !selects_rows).then_some(Block { lifetime, ..block }));
+                    let lifetime = lifetimes.get(&block.id).copied().or(selects_rows.then_some(ended));
+                    return Ok(Some(Block { lifetime, ..block }));
                 }
-                (BlockState::Expired, _) | (BlockState::MaybeExpired, None) => {
+                (state @ BlockState::Expired, _) | (state @ BlockState::MaybeExpired, None) => {
                     let warn = || tracing::warn!("records that the TTL of {table} deletes are left out");
                     self.expiry_warning.call_once(warn);
-                    return Ok(None);
+                    return Ok(Some(match state {
+                        BlockState::Expired => Block { held: Held::LeftOut, ..block },
+                        _ => Block { lifetime: Some(ended), ..block },
+                    }));
                 }
                 (_, Some(token)) => self.insert(client, native, token).await?,
                 (BlockState::Absent, None) => {

@@ -28,11 +28,11 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 pub use insert::{Inserter, prepare_servers};
 pub use place::Place;
-pub use presence::times_of;
+pub use presence::{Comparison, times_of};
 pub use progress::{BlockList, ServerTime, Statement};
 pub use spread_search::TableSearch;
 pub use ttl::TtlRules;
-pub use verdict::{doubling, gone_note};
+pub use verdict::{doubling, gone_note, thinning};
 
 /// Less than the time for which a server keeps an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(2);

@@ -75,6 +75,10 @@ pub struct Comparison {
     pub expired: HashSet<u64>,
     /// The others, by id.
     pub missing: HashMap<u64, Block>,
+    /// The number of rows that is left of each of those that lack some, by id.
+    pub rows_left: HashMap<u64, u64>,
+    /// Those of them whose rows no TTL rule can have deleted.
+    pub thinned: HashMap<u64, Block>,
     /// Those of which it has more rows than were sent.
     pub doubled: Vec<Block>,
 }
@@ -92,26 +96,41 @@ impl Comparison {
         blocks: &[Block],
     ) -> Result<Comparison, Error> {
         let (mut found, mut absent) = (Comparison::default(), Vec::<&Block>::new());
+        let mut short = Vec::<&Block>::new();
         for (day, blocks) in by_day(blocks) {
             let sql = query::blocks_of_day(&table.in_sql(), blocks[0]);
             let present =
                 HashMap::<u64, u64>::from_iter(client.query_raw(&sql).fetch_all::<(u64, u64)>().await?);
             found.days.push(day);
             found.tally = present.iter().map(|(&id, &rows)| Tally(1, rows, id)).fold(found.tally, Tally::and);
-            found
-                .doubled
-                .extend(blocks.iter().copied().filter(|block| present.get(&block.id) > Some(&block.rows)));
-            absent.extend(blocks.into_iter().filter(|block| !present.contains_key(&block.id)));
+            for block in blocks {
+                match present.get(&block.id) {
+                    None => absent.push(block),
+                    Some(&rows) if rows > block.rows => found.doubled.push(*block),
+                    Some(&rows) if rows < block.least_rows() => {
+                        found.rows_left.insert(block.id, rows);
+                        short.push(block);
+                    }
+                    Some(_) => {}
+                }
+            }
         }
-        let ends = Vec::from_iter(BTreeSet::from_iter(absent.iter().map(|block| block.ends_from())));
+        let ends = absent.iter().map(|block| block.ends_from()).chain(short.iter().map(|block| block.first));
+        let ends = Vec::from_iter(BTreeSet::from_iter(ends));
         let mut expiry = HashMap::new();
         for ends in ends.chunks(TIMES_IN_A_QUERY) {
-            let rows = client.query_raw(&query::expiry(definition, ends)).fetch_all::<(u64, bool, u64)>();
-            expiry.extend(rows.await?.into_iter().map(|(last, is_sure, now)| (last, (is_sure, now))));
+            let rows =
+                client.query_raw(&query::expiry(definition, ends)).fetch_all::<(u64, bool, bool, u64)>();
+            expiry
+                .extend(rows.await?.into_iter().map(|(last, is_sure, may, now)| (last, (is_sure, may, now))));
         }
+        short.retain(|block| {
+            !expiry.get(&block.first).is_some_and(|&(_, may_have_expired, _)| may_have_expired)
+        });
+        found.thinned.extend(short.into_iter().map(|block| (block.id, *block)));
         let rules = definition.ttl.checksum();
         for block in absent {
-            let (is_sure, now) = expiry.get(&block.ends_from()).copied().unwrap_or_default();
+            let (is_sure, _, now) = expiry.get(&block.ends_from()).copied().unwrap_or_default();
             if is_sure || block.lifetime.is_some_and(|own| own.rules == rules && own.end <= now) {
                 found.expired.insert(block.id);
             } else {

@@ -41,6 +41,15 @@ pub struct Statement {
     /// The shipper leaves out the files that end before this minute.
     #[serde(default)]
     pub from_minute: u64,
+    /// The second before which TTL rules may have deleted rows or kept them out. The table may have other rules by now.
+    #[serde(default)]
+    pub expired_before: u64,
+    /// Some of this is an earlier run's word, which the shipper has yet to check against the sink or the table.
+    #[serde(default)]
+    pub is_unchecked: bool,
+    /// The table's id. A backup takes it along to another server. Release 0.9.0 left it out.
+    #[serde(default)]
+    pub table: Option<String>,
     /// The lists of blocks, by the day of their files.
     pub lists: BTreeMap<u64, BlockList>,
 }

@@ -60,12 +60,14 @@ pub fn tallies(table: &str, days: RangeInclusive<u64>) -> String {
     )
 }
 
-/// Gives each of the `seconds`, whether the table's rules delete every row that was last seen then, and the present second.
+/// Gives each of the `seconds`, whether the table's rules delete every row that was last seen then, whether they may
+/// delete one, and the present second.
 pub fn expiry(definition: &Definition, seconds: &[u64]) -> String {
     format!(
-        "SELECT second, toBool({}), toUInt64(now()) FROM (SELECT toUInt64(arrayJoin({seconds:?})) AS second, \
+        "SELECT second, toBool({}), toBool({}), toUInt64(now()) FROM (SELECT toUInt64(arrayJoin({seconds:?})) AS second, \
          fromUnixTimestamp64Micro(toInt64(second) * 1000000, 'UTC') AS last_seen)",
-        definition.ttl.surely_expired(&definition.other_columns())
+        definition.ttl.surely_expired(&definition.other_columns()),
+        definition.ttl.maybe_expired(&definition.other_columns())
     )
 }
 
@@ -110,6 +112,14 @@ fn date(day: u64) -> String {
 
 fn second(second: u64) -> String {
     time(CaptureTime::from_secs(second))
+}
+
+/// Gives whether the table has any row, and any that this tap saw.
+pub fn has_tap(table: &str, tap: &str) -> String {
+    let any =
+        |condition: &str| format!("(SELECT count() FROM (SELECT 1 FROM {table} WHERE {condition} LIMIT 1))");
+    let saw = format!("has(c2s_taps, {0}) OR has(s2c_taps, {0})", text(tap));
+    format!("SELECT assumeNotNull({})::Bool, assumeNotNull({})::Bool", any("true"), any(&saw))
 }
 
 /// What a search of one table needs to know of it.

@@ -104,6 +104,14 @@ impl ServerSearch {
         Ok(held.filter(|held| *held != pseudonyms::word_for(None)).map(|_| doubt()))
     }
 
+    /// Whether the table has a row that this tap saw. `None` if it has no row at all.
+    pub async fn has_tap(&self, tap: &str) -> Result<Option<bool>, SinkError> {
+        let sql = query::has_tap(&self.table.in_sql(), tap);
+        let found = async { self.exact_client().await?.query_raw(&sql).fetch_one::<(bool, bool)>().await };
+        let (has_rows, has_tap) = found.await.map_err(|error| self.failure(explain(error)))?;
+        Ok(has_rows.then_some(has_tap))
+    }
+
     pub async fn expiry_note(&self, time: TimeRange) -> Result<Option<String>, SinkError> {
         // To a rule, a time of zero means never.
         let from = time.from.unwrap_or_default().max(CaptureTime::ZERO + DAY);

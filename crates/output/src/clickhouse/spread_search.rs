@@ -69,6 +69,18 @@ impl TableSearch {
         first_of(self.servers.iter().map(|server| server.keyless_doubt(filter))).await
     }
 
+    /// Tells of a tap of the filter that no row has. Call it only after a search has found nothing, since it then reads all rows.
+    pub async fn unknown_tap(&self, filter: &RecordFilter) -> Result<Option<Problem>, SinkError> {
+        for tap in filter.taps() {
+            let answers = try_join_all(self.servers.iter().map(|server| server.has_tap(tap))).await?;
+            if answers.into_iter().max() == Some(Some(false)) {
+                let text = format!("none of its records has the tap {tap:?}");
+                return Ok(Some(Problem { location: self.address.clone(), text }));
+            }
+        }
+        Ok(None)
+    }
+
     /// What to tell a user whose range reaches back to where a table's TTL deletes rows.
     pub async fn expiry_note(&self, time: TimeRange) -> Result<Option<String>, SinkError> {
         first_of(self.servers.iter().map(|server| server.expiry_note(time))).await

@@ -5,19 +5,22 @@ use std::collections::BTreeSet;
 use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_export::Problem;
-use crosstap_export::layout::{minute_start, minutes_text};
+use crosstap_export::layout::{minute_start, minutes_text, minutes_until};
 use crosstap_report::{Evidence, RecordFilter, Verdict, Writer, spans_text};
 use crosstap_sink::Stated;
 use crosstap_timing::spans::Spans;
-use crosstap_timing::{CaptureTime, DAY};
+use crosstap_timing::{CaptureTime, DAY, SECOND};
 
-use super::TableAddress;
 use super::definition::Definition;
 use super::presence::{Comparison, Tallies, times_of};
 use super::progress::{self, FoundStatement, Statement};
+use super::{TableAddress, query};
 
 const NO_STATEMENT: &str = "It is not known whether all files have been shipped. No shipper has said so in the table \
     crosstap_progress, or this user may not read that. So gaps that were found late may be unmarked too.";
+
+const UNCHECKED: &str =
+    "The answer may not be whole: since its start, the shipper has not yet checked all of the sink.";
 
 /// What one server's statements say of a search.
 pub struct ServerVerdict {
@@ -74,6 +77,11 @@ pub async fn of_search(
             let gone = statement.gone_before.filter(is_asked).map(gone_note);
             let left_out = Some(statement.from_minute).filter(is_asked).map(left_out_note);
             notes.extend(gone.or(left_out).map(|note| lead.clone() + &note));
+            let expired =
+                expired_note(client, table, statement.expired_before, filter.covered(is_joined).start)
+                    .await?;
+            let unchecked = statement.is_unchecked.then(|| UNCHECKED.into());
+            notes.extend(expired.into_iter().chain(unchecked).map(|note| lead.clone() + &note));
             stated = Stated::Progress { progress: statement.progress, age };
         }
         let verdict = Evidence { writer: Writer::Shipper, location, stated }.of_search(filter, is_joined);
@@ -87,6 +95,25 @@ pub async fn of_search(
 pub fn gone_note(minute: u64) -> String {
     let time = minutes_text(minute..minute + 1);
     format!("Records from before {time} had left the sink when the shipper began, and may be missing.")
+}
+
+/// For a search `from` this time, if rules have deleted rows before that `second` which the present ones would keep. A search
+/// names the present ones by itself.
+async fn expired_note(
+    client: &Client,
+    table: &TableAddress,
+    second: u64,
+    from: CaptureTime,
+) -> Result<Option<String>, Error> {
+    let end = CaptureTime::from_secs(second);
+    if end <= from {
+        return Ok(None);
+    }
+    let sql = query::may_have_expired(&Definition::of_existing(client, table).await?, end - SECOND);
+    let is_explained = client.query_raw(&sql).fetch_one::<bool>().await?;
+    let time = minutes_text(minutes_until(end)..minutes_until(end) + 1);
+    Ok((!is_explained)
+        .then(|| format!("Records from before {time} may be missing, by an earlier --keep or TTL rule.")))
 }
 
 fn left_out_note(minute: u64) -> String {
@@ -104,6 +131,16 @@ pub fn doubling(times: &Spans) -> Option<String> {
     })
 }
 
+/// What to say of a table that has only some rows of the blocks of these `times`.
+pub fn thinning(times: &Spans) -> Option<String> {
+    spans_text(times).map(|minutes| {
+        format!(
+            "has lost some of the rows of {minutes} that were shipped to it. If they were erased on purpose, run the shipper \
+             with --accept-missing. Otherwise drop those days, and run it with --refill"
+        )
+    })
+}
+
 /// Says so if the table no longer has all blocks of the `asked` time that a sink's shipper has listed, or has one twice.
 async fn lack(
     client: &Client,
@@ -116,7 +153,7 @@ async fn lack(
     let all_days = lists.clone().flat_map(|(_, list)| list.days.iter().copied());
     let Some((first, last)) = all_days.clone().min().zip(all_days.max()) else { return Ok(None) };
     let tallies = Tallies::read(client, table, first..=last).await?;
-    let (mut missing, mut doubled) = (Vec::new(), Vec::new());
+    let (mut missing, mut thinned, mut doubled) = (Vec::new(), Vec::new(), Vec::new());
     for (&day, list) in lists.filter(|(_, list)| list.whole_at != Some(tallies.of(&list.days))) {
         let key = progress::list_key(table, sink_id, day);
         let Some(blocks) = progress::differing_blocks(client, table, &key, list).await? else {
@@ -127,15 +164,18 @@ async fn lack(
         let definition = Definition::of_existing(client, table).await?;
         let found = Comparison::make(client, table, &definition, &blocks).await?;
         missing.extend(found.missing.into_values());
+        thinned.extend(found.thinned.into_values());
         doubled.extend(found.doubled);
     }
     if let Some(text) = doubling(&times_of(&doubled).clipped(asked.clone())) {
         return Ok(Some(format!("it {text}")));
     }
-    Ok(spans_text(&times_of(&missing).clipped(asked)).map(|minutes| {
+    let thinned = thinning(&times_of(&thinned).clipped(asked.clone())).map(|text| format!("it {text}"));
+    let missing = spans_text(&times_of(&missing).clipped(asked)).map(|minutes| {
         format!(
             "it has lost rows of {minutes} that were shipped to it. After a restore, run its shipper once with --refill. \
              If they were deleted on purpose, run it with --accept-missing"
         )
-    }))
+    });
+    Ok(missing.or(thinned))
 }

@@ -12,7 +12,7 @@ impl Shipper {
     pub(super) async fn adopt_receipts(&self, table: &Inserter, own: &Registration) -> anyhow::Result<()> {
         let (cursor, sink) = (&self.cursor, self.cursor.sink());
         for other in self.insist_on(sink, async || cursor.forerunners(&table.id(), own).await).await? {
-            if self.has_shipped_to(&other, table).await? {
+            if self.is_for_this_table(&other, table).await? && self.has_shipped_to(&other, table).await? {
                 tracing::warn!(
                     "going on from the receipts in {}, of whose blocks the table has some. If that shipper is retired, delete \
                      that folder",
@@ -22,6 +22,19 @@ impl Shipper {
             }
         }
         Ok(())
+    }
+
+    /// Every table of a sink gets the same blocks, so those prove nothing. It must be the `other` cursor's very server, or have
+    /// the statement of that cursor's table, as after a restore on a new one.
+    async fn is_for_this_table(&self, other: &ShipperCursor, table: &Inserter) -> anyhow::Result<bool> {
+        let sink_id = format!("{:016x}", self.insist_on(other.sink(), async || other.sink_id().await).await?);
+        let stated = self.insist(async || table.stated(&sink_id).await).await?;
+        for id in table.unique_id().iter().chain(stated.iter().flat_map(|stated| &stated.table)) {
+            if self.insist_on(other.sink(), async || other.is_for(id).await).await? {
+                return Ok(true);
+            }
+        }
+        Ok(stated.is_some_and(|stated| stated.table.is_none() && stated.shipper == other.name()))
     }
 
     /// Whether the table has any block of the `other` cursor's receipts.

@@ -103,6 +103,11 @@ impl Agenda {
         self.reads.remove(path);
     }
 
+    /// The target has not taken the file, which is no fault of that.
+    pub fn handle_refusal(&mut self, path: String) {
+        self.waiting.insert((Urgency::Older, None, path));
+    }
+
     /// The file has its receipt, or is gone.
     pub fn handle_finished(&mut self, path: &str) {
         self.known.remove(path);

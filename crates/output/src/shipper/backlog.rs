@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Instant, SystemTime};
 
 use crosstap_export::layout::{
@@ -27,19 +28,27 @@ type Folder = (u64, String);
 
 /// The oldest folders in which the delivery's sweeps have seen a file without a receipt.
 #[derive(Default)]
-pub struct Sightings(Mutex<BTreeMap<Folder, bool>>);
+pub struct Sightings {
+    folders: Mutex<BTreeMap<Folder, bool>>,
+    /// Whether they have listed every folder in this run.
+    has_swept: AtomicBool,
+}
 
 impl Sightings {
     pub fn add(&self, file: &RecordPath) {
-        let mut folders = lock(&self.0);
+        let mut folders = lock(&self.folders);
         folders.insert((file.minutes.start, folder_of(&file.path).into()), false);
         if folders.len() > MOST_LATE_FOLDERS {
             folders.pop_last();
         }
     }
 
+    pub fn note_swept(&self) {
+        self.has_swept.store(true, Ordering::Relaxed);
+    }
+
     fn take(&self) -> BTreeMap<Folder, bool> {
-        std::mem::take(&mut lock(&self.0))
+        std::mem::take(&mut lock(&self.folders))
     }
 }
 
@@ -50,6 +59,8 @@ pub struct Backlog<'a> {
     sightings: &'a Sightings,
     /// Earlier minutes have all their receipts, but for the `open` folders.
     from_minute: u64,
+    /// That rests on an earlier run, and the sweeps of this one have not yet been through.
+    is_unchecked: bool,
     /// Each with whether the cluster was already late with its files.
     open: BTreeMap<Folder, bool>,
     /// What the cluster called late at the last look.
@@ -65,12 +76,28 @@ impl<'a> Backlog<'a> {
         sightings: &'a Sightings,
     ) -> Backlog<'a> {
         let (open, owed, passed) = Default::default();
-        Backlog { sink: cursor.sink(), cursor, registration, sightings, from_minute: 0, open, owed, passed }
+        Backlog {
+            sink: cursor.sink(),
+            cursor,
+            registration,
+            sightings,
+            from_minute: 0,
+            is_unchecked: false,
+            open,
+            owed,
+            passed,
+        }
     }
 
     /// Leaves to the delivery's sweeps what an earlier run has found delivered.
     pub fn resume(&mut self, earlier: &Progress) {
         self.from_minute = minute_of(first(&earlier.late_records).min(earlier.open_from));
+        self.is_unchecked = self.from_minute > 0;
+    }
+
+    /// Whether files may have come, while no shipper ran, to the folders that the last look has passed over.
+    pub fn is_unchecked(&self) -> bool {
+        self.is_unchecked
     }
 
     /// A file is late if it was written before `due`. At `limit` the look ends, and the next goes on from there. It may be
@@ -156,6 +183,7 @@ impl<'a> Backlog<'a> {
 
     /// Goes back to wherever files may have appeared since the last look.
     fn take_in(&mut self, owed: &Spans, unwritten: Option<CaptureTime>) {
+        self.is_unchecked &= !self.sightings.has_swept.load(Ordering::Relaxed);
         let sighted = self.sightings.take();
         let overflow = sighted.keys().next().filter(|_| sighted.len() == MOST_LATE_FOLDERS);
         let arrived = (*owed != self.owed).then(|| first(&self.owed));

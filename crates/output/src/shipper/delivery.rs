@@ -41,6 +41,8 @@ pub struct Delivery<'a, T> {
     next_tidying: Option<Instant>,
     /// How many days or hours the sweep of the whole sink has passed over.
     unlisted: usize,
+    /// The folders that its first lap has found, and that are yet to be listed.
+    unseen: HashSet<String>,
     has_lost_files: bool,
 }
 
@@ -61,6 +63,7 @@ impl<'a, T: Target> Delivery<'a, T> {
             noting: HashSet::new(),
             next_tidying: None,
             unlisted: 0,
+            unseen: HashSet::new(),
             has_lost_files: false,
         }
     }
@@ -74,6 +77,9 @@ impl<'a, T: Target> Delivery<'a, T> {
             }
             shipper.metrics.waiting_files.set(self.agenda.undelivered_files() as i64);
             shipper.metrics.unreadable_files.set((self.agenda.failed_items() + self.unlisted) as i64);
+            if self.next_tidying.is_some() && self.unseen.is_empty() && self.unlisted == 0 {
+                self.steps.sightings.note_swept();
+            }
             if self.under_way.is_empty() && (shipper.is_stopping() || !follows && self.resting.is_empty()) {
                 break;
             }
@@ -135,10 +141,14 @@ impl<'a, T: Target> Delivery<'a, T> {
     fn handle(&mut self, outcome: Outcome, now: Instant) {
         match outcome {
             Outcome::Swept(sweep, folders) => {
+                if matches!(sweep.reach, Reach::Whole { .. }) && self.next_tidying.is_none() {
+                    self.unseen.extend(folders.iter().cloned());
+                }
                 self.list(folders, urgency(&sweep), now);
                 self.rest(sweep, now);
             }
             Outcome::Listed(folder, Ok(undelivered)) => {
+                self.unseen.remove(&folder);
                 self.agenda.handle_listing(&folder, undelivered);
             }
             Outcome::Listed(folder, Err(error)) => self.put_off(Item::Folder(folder), &error, now),
@@ -161,10 +171,14 @@ impl<'a, T: Target> Delivery<'a, T> {
             Outcome::Sent(path, decoded) => {
                 self.sending -= 1;
                 match decoded {
-                    Ok(receipt) => self.sent.entry(folder_of(&path).into()).or_default().push(receipt),
+                    Ok(sent) => self.under_way.push(self.steps.confirm(sent).boxed_local()),
                     Err(error) => self.put_off(Item::File(path), &error, now),
                 }
             }
+            Outcome::Confirmed(receipt) => {
+                self.sent.entry(folder_of(&receipt.file).into()).or_default().push(receipt)
+            }
+            Outcome::Refused(path) => self.agenda.handle_refusal(path),
             Outcome::Noted(paths) => {
                 self.noting.remove(folder_of(&paths[0]));
                 let (shipper, place) = (self.steps.shipper, self.steps.shipper.destination.place());

@@ -5,6 +5,7 @@
 
 mod adoption;
 mod agenda;
+mod amendment;
 mod backlog;
 mod batches;
 mod claim;
@@ -161,8 +162,8 @@ impl Shipper {
                 let Options { selection, rate, .. } = &self.options;
                 let target =
                     self.insist(async || Ipfix::connect(collector, selection.sample, *rate).await).await?;
-                // Nothing tells one collector from another, so a cursor goes on with a new address.
-                register_for("ipfix", false).await?;
+                // A cursor goes on with a new address, but does not serve two at once.
+                register_for(&format!("ipfix@{:.200}", self.destination.shipper_name()), false).await?;
                 self.ship(&target, None, &registration).await
             }
             Destination::StandardOutput => {
@@ -230,36 +231,40 @@ impl Shipper {
         };
         let steps = Steps { shipper: self, target, sink, cursor, registration, sink_id, sightings, written };
         // These futures are large, and each that holds another would copy it on the stack.
-        let delivery = Box::pin(async {
-            tokio::select! {
-                outcome = self.deliver(&steps) => outcome,
-                Err(error) = self.stay_registered(cursor, steps.registration.clone()) => Err(error),
-            }
-        });
-        let Some(table) = table else { return delivery.await };
+        let delivery = || {
+            Box::pin(async {
+                tokio::select! {
+                    outcome = self.deliver(&steps) => outcome,
+                    Err(error) = self.stay_registered(cursor, steps.registration.clone()) => Err(error),
+                }
+            })
+        };
+        let Some(table) = table else { return delivery().await };
         let stock = &Stock::new(&self.metrics, table, (cursor, format!("{sink_id:016x}")), &steps.written);
         if let Some(cure) = self.options.cure {
             self.insist(async || stock.apply(cure).await).await?;
         }
         let watched = Box::pin(async {
-            let outcome = tokio::select! {
-                outcome = delivery => outcome,
-                never = stock.watch(self.options.follows) => match never {},
-            };
-            // The last statement should list the last blocks.
-            if outcome.is_err() || self.options.follows {
-                _ = tokio::time::timeout(LAST_ROUND_TIME, stock.round(None)).await;
-                return outcome;
+            loop {
+                let outcome = tokio::select! {
+                    outcome = delivery() => outcome,
+                    never = stock.watch(self.options.follows) => match never {},
+                };
+                // The last statement should list the last blocks.
+                if outcome.is_err() || self.options.follows {
+                    _ = tokio::time::timeout(LAST_ROUND_TIME, stock.round(None)).await;
+                    return outcome;
+                }
+                self.insist(async || stock.round(None).await).await?;
+                if !stock.take_reopened() {
+                    return stock.check_whole();
+                }
             }
-            self.insist(async || stock.round(None).await).await?;
-            stock.check_whole()
         });
         let stater = Stater {
             table,
             cursor,
-            name: &self.name,
             stock,
-            gone_before,
             from_minute: steps.registration.from_minute,
             backlog: Backlog::new(cursor, &steps.registration, &steps.sightings),
             single_pass: (!self.options.follows).then(SystemTime::now),

@@ -27,11 +27,7 @@ const LAST_LOOK_TIME: Duration = Duration::from_secs(600);
 pub struct Stater<'a> {
     pub table: &'a Inserter,
     pub cursor: &'a ShipperCursor,
-    /// The cursor's name.
-    pub name: &'a str,
     pub stock: &'a Stock<'a>,
-    /// See [`Statement::gone_before`].
-    pub gone_before: Option<u64>,
     pub from_minute: u64,
     pub backlog: Backlog<'a>,
     /// The start of a single pass, which answers for all earlier files and no later one.
@@ -61,23 +57,25 @@ impl Stater<'_> {
         outcome
     }
 
-    /// From now on the statement ages, so a shipper that is killed does not pass for finished.
+    /// From now on the statement ages, so a shipper that is killed does not pass for finished. Until its first look, it is
+    /// behind.
     async fn begin(&mut self) -> Result<(), DeliveryFailure> {
         let as_of = self.table.server_time().await?;
         let days = within(HUNG_AFTER, (self.cursor.sink(), ""), self.cursor.receipt_days()).await;
         let has_receipts = !days.map_err(DeliveryFailure::passing)?.is_empty();
         let mut progress = Progress { pace: Pace::Behind, ..Progress::default() };
         if let Some(earlier) = self.table.stated(&self.stock.sink_id).await?
-            && earlier.shipper == self.name
+            && earlier.shipper == self.cursor.name()
             && has_receipts
         {
-            self.stock.resume(earlier.lists);
-            if !self.is_refilling {
-                progress = earlier.progress;
+            // That progress says nothing of the files which its run left out.
+            if !self.is_refilling && earlier.from_minute <= self.from_minute {
+                progress = earlier.progress.clone();
             }
+            self.stock.resume(earlier);
         }
         self.backlog.resume(&progress);
-        self.write(as_of, progress, Pace::OnTime).await
+        self.write(as_of, progress, Pace::Behind).await
     }
 
     async fn repeat(&mut self) -> Infallible {
@@ -135,16 +133,26 @@ impl Stater<'_> {
         mut progress: Progress,
         best: Pace,
     ) -> Result<(), DeliveryFailure> {
+        // In this order, since they are written in the other.
+        let start = async { Ok((self.cursor.accounted_from().await?, self.cursor.gone_before().await?)) };
+        let (accounted_from, gone_before) =
+            within(HUNG_AFTER, (self.cursor.sink(), ""), start).await.map_err(DeliveryFailure::passing)?;
+        let from_minute = self.from_minute.max(accounted_from.unwrap_or(0));
         let lists = self.stock.lists();
         if lists.is_none() {
             (progress.pace, progress.open_from) = (Pace::Behind, CaptureTime::ZERO);
         }
         let statement = Statement {
-            shipper: self.name.into(),
+            shipper: self.cursor.name().into(),
             sink: self.cursor.sink().address().into(),
             progress: Progress { pace: progress.pace.max(best), ..progress },
-            gone_before: self.gone_before,
-            from_minute: self.from_minute,
+            gone_before: gone_before.filter(|&minute| minute > from_minute),
+            from_minute,
+            expired_before: self.stock.expired_before(),
+            is_unchecked: accounted_from.is_none()
+                || self.backlog.is_unchecked()
+                || !self.stock.has_compared(),
+            table: self.table.unique_id(),
             lists: lists.unwrap_or_default(),
         };
         self.table.state(&self.stock.sink_id, as_of, &statement).await

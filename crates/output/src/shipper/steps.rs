@@ -27,7 +27,10 @@ pub enum Outcome {
     Read(String, Result<Box<RecordFile>, SinkError>),
     /// The file is another server's, so its receipt names no block.
     Passed(Receipt),
-    Sent(String, Result<Receipt, SinkError>),
+    /// It comes with what [`Target::confirm`] takes.
+    Sent(String, Result<(Receipt, u64), SinkError>),
+    Confirmed(Receipt),
+    Refused(String),
     Noted(Vec<String>),
     Tidied,
 }
@@ -97,6 +100,7 @@ impl<T: Target> Steps<'_, T> {
             }
             None => Default::default(),
         };
+        let began = shipper.insist(async || target.begin_file().await).await?;
         let (sender, mut packed) = tokio::sync::mpsc::channel(1);
         let (own_path, selection) = (path.clone(), shipper.options.selection.clone());
         let packing = off_thread(move || {
@@ -116,8 +120,15 @@ impl<T: Target> Steps<'_, T> {
         };
         let (decoded, ()) = futures::try_join!(packing, sending)?;
         let receipt = Receipt { blocks: T::HAS_BLOCKS.then_some(blocks), ..Receipt::plain(&path) };
-        let decoded = decoded.map(|()| receipt).map_err(|cause| self.sink.unreadable(&path, cause));
+        let decoded = decoded.map(|()| (receipt, began)).map_err(|cause| self.sink.unreadable(&path, cause));
         Ok(Outcome::Sent(path, decoded))
+    }
+
+    pub async fn confirm(&self, (receipt, began): (Receipt, u64)) -> anyhow::Result<Outcome> {
+        let Err(error) = self.target.confirm(began).await else { return Ok(Outcome::Confirmed(receipt)) };
+        tracing::warn!("{error:#}. {} is sent again", receipt.file);
+        self.shipper.metrics.failures.inc();
+        Ok(Outcome::Refused(receipt.file))
     }
 
     /// Gives receipts to files of one folder.

@@ -7,21 +7,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use crosstap_export::layout::RecordPath;
 use crosstap_report::spans_text;
-use crosstap_sink::{Block, Receipt, ReceiptList, ShipperCursor, SinkError, off_thread};
+use crosstap_sink::{Block, Held, Receipt, ReceiptList, ShipperCursor, SinkError, off_thread};
 use crosstap_timing::CaptureTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::amendment::{Amendment, ends_before};
 use super::batches;
 use super::hangs::{HUNG_AFTER, Pauses, within};
 use super::metrics::ShipperMetrics;
-use crate::clickhouse::{BlockList, BlockNamer, Inserter, doubling, times_of};
+use crate::clickhouse::{BlockList, BlockNamer, Inserter, Statement, doubling, thinning, times_of};
 use crate::lock;
 use crate::target::DeliveryFailure;
 
@@ -42,7 +44,7 @@ pub enum Cure {
 }
 
 impl Cure {
-    fn covers(self, block: &Block) -> bool {
+    pub(super) fn covers(self, block: &Block) -> bool {
         match self {
             Cure::Refill => true,
             Cure::Accept(end) => CaptureTime::from_secs(block.last) < end,
@@ -60,6 +62,11 @@ pub struct Stock<'a> {
     days: Mutex<BTreeMap<u64, Day>>,
     /// Whether a round has ended, or an earlier run has left its lists.
     has_lists: AtomicBool,
+    has_compared: AtomicBool,
+    /// See [`Statement::expired_before`].
+    expired_before: AtomicU64,
+    /// Whether it has withdrawn the receipt of a file that the table's rules had kept out, until somebody takes this.
+    has_reopened: AtomicBool,
     /// Told of each round's end, so that a statement can name its lists at once.
     pub compared: Notify,
 }
@@ -72,7 +79,10 @@ struct Day {
     was_compared: bool,
     /// The table's rules at that time. `None` if this share has written receipts since.
     rules: Option<u64>,
+    /// The second after the last row that those rules kept out.
+    left_out_before: u64,
     missing: Vec<Block>,
+    thinned: Vec<Block>,
     doubled: Vec<Block>,
 }
 
@@ -91,12 +101,16 @@ impl<'a> Stock<'a> {
             written,
             days: Mutex::default(),
             has_lists: false.into(),
+            has_compared: false.into(),
+            expired_before: 0.into(),
+            has_reopened: false.into(),
             compared: Notify::new(),
         }
     }
 
     /// An earlier run's lists stand until their days have been compared.
-    pub fn resume(&self, lists: BTreeMap<u64, BlockList>) {
+    pub fn resume(&self, Statement { lists, expired_before, .. }: Statement) {
+        self.expired_before.store(expired_before, Ordering::Relaxed);
         self.has_lists.fetch_or(!lists.is_empty(), Ordering::Relaxed);
         for (day, list) in lists {
             lock(&self.days).entry(day).or_default().list.get_or_insert(list);
@@ -110,6 +124,20 @@ impl<'a> Stock<'a> {
             .iter()
             .filter_map(|(&day, own)| Some((day, own.list.clone().filter(|list| !list.days.is_empty())?)));
         self.has_lists.load(Ordering::Relaxed).then(|| lists.collect())
+    }
+
+    /// Whether a round of this run has ended.
+    pub fn has_compared(&self) -> bool {
+        self.has_compared.load(Ordering::Relaxed)
+    }
+
+    pub fn expired_before(&self) -> u64 {
+        self.expired_before.load(Ordering::Relaxed)
+    }
+
+    /// Whether files have lost their receipts since the last call, because the table's rules keep them now.
+    pub fn take_reopened(&self) -> bool {
+        self.has_reopened.swap(false, Ordering::Relaxed)
     }
 
     /// A round that fails is left to the next, and holds up no delivery.
@@ -141,10 +169,10 @@ impl<'a> Stock<'a> {
 
     /// Fails if the table lacked blocks in the last round, or had some twice.
     pub fn check_whole(&self) -> anyhow::Result<()> {
-        if let Some(text) = doubling(&times_of(&self.doubled())) {
+        if let Some(text) = doubling(&times_of(&self.of_all_days(|day| &day.doubled))) {
             bail!("the table {text}");
         }
-        let missing = self.missing();
+        let missing = self.of_all_days(|day| &day.missing);
         let unknown = spans_text(&times_of(missing.iter().filter(|block| block.id == Block::UNKNOWN)));
         let doubt = unknown.map_or(String::new(), |days| {
             format!(". Of {days} that is not sure, since its receipts are damaged")
@@ -156,13 +184,20 @@ impl<'a> Stock<'a> {
                  the sink, run it with --accept-missing. Detached parts need only be attached{doubt}"
             );
         }
+        if let Some(text) = thinning(&times_of(&self.of_all_days(|day| &day.thinned))) {
+            bail!("the table {text}");
+        }
         Ok(())
     }
 
     /// Does nothing while the table may yet get the blocks in another way, or will not say.
     pub async fn apply(&self, cure: Cure) -> Result<(), DeliveryFailure> {
         self.round(None).await?;
-        let missing = Vec::from_iter(self.missing().into_iter().filter(|block| cure.covers(block)));
+        let mut missing = self.of_all_days(|day| &day.missing);
+        if cure != Cure::Refill {
+            missing.extend(self.of_all_days(|day| &day.thinned));
+        }
+        missing.retain(|block| cure.covers(block));
         if missing.is_empty() {
             return Ok(());
         }
@@ -176,6 +211,7 @@ impl<'a> Stock<'a> {
     /// Compares the days in which anything has changed or is missing.
     pub async fn round(&self, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
         self.take_in_earlier_blocks().await?;
+        self.take_in_earlier_expiry().await?;
         let mut changed = std::mem::take(&mut *lock(self.written));
         changed.iter().for_each(|&day| lock(&self.days).entry(day).or_default().rules = None);
         let days = self.ask(self.cursor.receipt_days()).await?;
@@ -191,9 +227,13 @@ impl<'a> Stock<'a> {
                 self.compare(day, rules, cure).await?;
             }
         }
-        self.has_lists.store(true, Ordering::Relaxed);
+        let deleted = self.ask(self.cursor.expired_before()).await?.unwrap_or(0);
+        let expired_before = lock(&self.days).values().map(|day| day.left_out_before).fold(deleted, u64::max);
+        self.expired_before.store(expired_before, Ordering::Relaxed);
+        [&self.has_lists, &self.has_compared].iter().for_each(|flag| flag.store(true, Ordering::Relaxed));
         self.table.forget_earlier_rules();
-        self.metrics.missing_blocks.set((self.missing().len() + self.doubled().len()) as i64);
+        let wrong = |day: &Day| (day.missing.len() + day.thinned.len() + day.doubled.len()) as i64;
+        self.metrics.missing_blocks.set(lock(&self.days).values().map(wrong).sum());
         Ok(())
     }
 
@@ -209,12 +249,25 @@ impl<'a> Stock<'a> {
         Ok(())
     }
 
-    fn doubled(&self) -> Vec<Block> {
-        lock(&self.days).values().flat_map(|day| day.doubled.clone()).collect()
+    /// Release 0.9.0 left no trace of what had expired, but a receipt without blocks.
+    async fn take_in_earlier_expiry(&self) -> Result<(), DeliveryFailure> {
+        if self.ask(self.cursor.expired_before()).await?.is_some() {
+            return Ok(());
+        }
+        let mut end = 0;
+        for day in self.ask(self.cursor.receipt_days()).await?.into_iter().rev() {
+            let lists = self.read(self.cursor.receipts_of_day(day)).await?;
+            let is_bare = |own: &&Receipt| {
+                own.blocks.as_ref().is_some_and(Vec::is_empty) && self.table.holds(&own.file)
+            };
+            let files = in_force(&lists).filter(is_bare).filter_map(|own| RecordPath::parse(&own.file));
+            end = files.map(|file| 60 * file.minutes.end).fold(end, u64::max);
+        }
+        self.ask(self.cursor.note_expired_before(end)).await
     }
 
-    fn missing(&self) -> Vec<Block> {
-        lock(&self.days).values().flat_map(|day| day.missing.clone()).collect()
+    fn of_all_days(&self, blocks: impl Fn(&Day) -> &Vec<Block>) -> Vec<Block> {
+        lock(&self.days).values().flat_map(|day| blocks(day).clone()).collect()
     }
 
     /// The receipts are read before the table is asked, so it has had each of their blocks.
@@ -228,48 +281,61 @@ impl<'a> Stock<'a> {
         let found = self.table.compare(&sought).await?;
         let present = Vec::from_iter(sought.iter().copied().filter(|block| found.has(block)));
         let lifetimes = self.table.lifetimes(&present).await?;
-        let is_missing = |block: &Block| found.missing.contains_key(&block.id);
-        let is_cured = |block: &Block| is_missing(block) && cure.is_some_and(|cure| cure.covers(block));
-        let is_accepted = |block: &Block| cure != Some(Cure::Refill) && is_cured(block);
-        let is_named_better = |block: &Block| {
-            block.has_only_day()
-                && sought
-                    .binary_search_by_key(&block.id, |own| own.id)
-                    .is_ok_and(|at| !sought[at].has_only_day())
-        };
+        let amendment = Amendment { sought: &sought, found: &found, lifetimes, cure };
+        // The receipts are about to forget those blocks.
+        if let end @ 1.. = amendment.expired_before() {
+            self.ask(self.cursor.note_expired_before(end)).await?;
+            self.expired_before.fetch_max(end, Ordering::Relaxed);
+        }
+        let unwanted =
+            self.table.unwanted(&Vec::from_iter(in_force(&lists).flat_map(left_out).copied())).await?;
         for list in &mut lists {
             let mut amended = list.receipts.clone();
-            for Receipt { blocks, is_withdrawn, .. } in &mut amended {
-                let Some(blocks) = blocks else { continue };
-                *is_withdrawn &= !blocks.iter().any(is_accepted);
-                blocks.retain(|block| {
-                    !found.expired.contains(&block.id) && !is_accepted(block) && !is_named_better(block)
-                });
-                *is_withdrawn |= cure == Some(Cure::Refill) && blocks.iter().any(is_missing);
-                for block in blocks {
-                    block.lifetime = lifetimes.get(&block.id).copied().or(block.lifetime);
+            for receipt in &mut amended {
+                amendment.apply(receipt);
+                if !receipt.is_withdrawn && left_out(receipt).any(|block| !unwanted.contains(&block.id)) {
+                    receipt.is_withdrawn = self.sink_has(&receipt.file).await?;
+                    self.has_reopened.fetch_or(receipt.is_withdrawn, Ordering::Relaxed);
                 }
             }
             self.ask(self.cursor.amend(list, amended)).await?;
         }
-        let lacks = |receipt: &&Receipt| receipt.blocks.iter().flatten().any(is_missing);
+        let is_lacked = |block: &Block| amendment.is_missing(block) || amendment.is_thinned(block);
+        let lacks = |receipt: &&Receipt| receipt.blocks.iter().flatten().any(is_lacked);
         let files = in_force(&lists).filter(lacks).map(|receipt| receipt.file.clone()).collect();
         self.ask(self.cursor.note_missing(day, &files)).await?;
 
         let blocks = expected(&lists);
-        let missing = Vec::from_iter(blocks.iter().copied().filter(is_missing));
+        let missing = Vec::from_iter(blocks.iter().copied().filter(|block| amendment.is_missing(block)));
+        let thinned = Vec::from_iter(blocks.iter().copied().filter(|block| amendment.is_thinned(block)));
+        let left_out_before = ends_before(in_force(&lists).flat_map(left_out));
+        self.expired_before.fetch_max(left_out_before, Ordering::Relaxed);
         // Later in a run, the table's copy may have gone back together with the records.
         let earlier =
             lock(&self.days).get(&day).filter(|own| !own.was_compared).and_then(|own| own.list.clone());
         let (written, checksum) =
             self.table.list_blocks((&self.sink_id, day), as_of, &blocks, earlier).await?;
-        let whole_at = (missing.is_empty() && found.doubled.is_empty()).then_some(found.tally);
+        let whole_at =
+            (missing.is_empty() && thinned.is_empty() && found.doubled.is_empty()).then_some(found.tally);
         let list = Some(BlockList { written, checksum, days: found.days, whole_at });
         lock(&self.days).insert(
             day,
-            Day { list, was_compared: true, rules: Some(rules), missing, doubled: found.doubled },
+            Day {
+                list,
+                was_compared: true,
+                rules: Some(rules),
+                left_out_before,
+                missing,
+                thinned,
+                doubled: found.doubled,
+            },
         );
         Ok(())
+    }
+
+    async fn sink_has(&self, path: &str) -> Result<bool, DeliveryFailure> {
+        let entries = self.ask(self.cursor.sink().entries(crosstap_sink::folder_of(path))).await?;
+        Ok(entries.files.iter().any(|own| own == path))
     }
 
     /// Receipts of releases before 0.9.0 name no blocks. Their files do, for as long as they can be read.
@@ -334,10 +400,15 @@ fn in_force(lists: &[ReceiptList]) -> impl Iterator<Item = &Receipt> {
     all.filter(move |own| !own.is_withdrawn || !delivered.contains(&own.file))
 }
 
+fn left_out(receipt: &Receipt) -> impl Iterator<Item = &Block> {
+    receipt.blocks.iter().flatten().filter(|block| block.held == Held::LeftOut)
+}
+
 /// In the order of their ids, each with its exact times if any receipt has those.
 fn expected(lists: &[ReceiptList]) -> Vec<Block> {
     let mut blocks =
         Vec::from_iter(in_force(lists).flat_map(|receipt| receipt.blocks.iter().flatten().copied()));
+    blocks.retain(|block| block.held != Held::LeftOut);
     blocks.sort_unstable_by_key(|block| (block.id, block.has_only_day()));
     blocks.dedup_by_key(|block| block.id);
     blocks

@@ -10,6 +10,8 @@
 //! shippers/NAME/missing/2027-01-05                              that day's files of which the table has lost blocks
 //! shippers/NAME/refills                                         how often such were ordered again
 //! shippers/NAME/accounted                                       the minute before which all is delivered or marked as lost
+//! shippers/NAME/accounted-from                                  the start for which that holds
+//! shippers/NAME/expired/1767225600                              empty: the table's rules may have deleted earlier rows
 //! shippers/NAME/gone-before                                     the minute before which records had left when it began
 //! shippers/NAME/lost/29500000-29500001                          empty: the target lacks records of these minutes
 //! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   receipts for that folder's files, one a line
@@ -18,6 +20,7 @@
 //! A file can appear in any minute's folder at any time, so no position in time could say what has been delivered.
 //! Each share of a shipper writes its own receipts and reads everyone's, so the number of shares may change.
 
+mod expired;
 mod late_gaps;
 mod losses;
 mod missing;
@@ -30,7 +33,7 @@ use std::collections::BTreeMap;
 
 use crosstap_export::layout::{DAY_MINUTES, LONG_RECORDS, RECORDS, RecordPath, folder_minutes};
 use crosstap_host::sealed::unseal;
-pub use receipts::{Block, Lifetime, Receipt, ReceiptList};
+pub use receipts::{Block, Held, Lifetime, Receipt, ReceiptList};
 pub use registration::{Registration, Standing};
 pub use targets::TABLE_ID_PREFIX;
 
@@ -112,6 +115,10 @@ impl ShipperCursor {
     /// A host's name and a topic's can be too long for a file's.
     fn target_path(&self, target: &str) -> String {
         self.path(&format!("{target:.240}.target"))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     pub fn sink(&self) -> &Sink {

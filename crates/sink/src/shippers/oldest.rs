@@ -3,6 +3,8 @@
 //! Readers take whatever is older than the oldest file for expired. A shipper knows better, since retention spares what it has
 //! not delivered. So its cursor notes the minute before which all is *accounted for*: delivered, or marked as lost. It keeps the
 //! receipts from there on, and audits those minutes as if nothing could have expired.
+//!
+//! That holds only from the shipper's start on. If the start moves back, what has left the sink by then is gone for it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,6 +19,7 @@ use crate::audit::find_losses_without_expiry;
 use crate::{Expired, FileKind, MinuteWalk, RecordWalk, SinkError, WalkOrder, removal_note};
 
 pub(super) const ACCOUNTED: &str = "accounted";
+pub(super) const ACCOUNTED_FROM: &str = "accounted-from";
 pub(super) const GONE_BEFORE: &str = "gone-before";
 
 impl ShipperCursor {
@@ -26,19 +29,19 @@ impl ShipperCursor {
         let end = oldest.as_ref().map_or(u64::MAX, |file| file.minutes.start + reach);
         let (noted, first_kept) =
             (self.accounted().await?, Expired::read(&self.sink).await?.before(FileKind::Records));
-        let start = match (noted, self.receipt_minute(0..u64::MAX, WalkOrder::OldestFirst).await?) {
+        let first_receipt = self.receipt_minute(0..u64::MAX, WalkOrder::OldestFirst).await?;
+        let first_left = oldest.as_ref().map(|file| file.minutes.start).max(first_kept);
+        let mut start = match (noted, first_receipt) {
             (Some(minute), _) => minute,
             // Files of its first minute may have gone before the shipper began.
             (None, Some(first)) => (first + 1).max(first_kept.unwrap_or(0)),
-            (None, None) => {
-                let start = oldest.as_ref().map(|file| file.minutes.start).max(first_kept).unwrap_or(0);
-                let start = self.lost_within(start..end).await?.last().map_or(start, |minute| minute + 1);
-                if start > 0 && removal_note(&self.sink, FileKind::Records, &(0..start)).await?.is_some() {
-                    self.note_minute(GONE_BEFORE, start).await?;
-                }
-                start
-            }
+            (None, None) => self.note_gone(first_left.unwrap_or(0)..end, u64::MAX).await?,
         };
+        let noted_from = self.accounted_from().await?;
+        let earlier_start = noted_from.or(first_receipt.filter(|_| noted.is_none()));
+        if let Some(earlier) = earlier_start.filter(|&earlier| from_minute < earlier) {
+            start = start.max(self.note_gone(first_left.unwrap_or(earlier)..end, earlier).await?);
+        }
         let lost = self.lost_within(start.max(from_minute)..end).await?;
         for &minute in &lost {
             self.note_lost(minute..minute + 1).await?;
@@ -59,10 +62,40 @@ impl ShipperCursor {
         if noted != Some(accounted) {
             self.note_minute(ACCOUNTED, accounted).await?;
         }
+        if noted_from.is_none_or(|earlier| from_minute < earlier) {
+            self.note_minute(ACCOUNTED_FROM, from_minute).await?;
+        }
         Ok(())
     }
 
-    /// The minute before which records had already left the sink when this shipper began, if any had.
+    /// The earliest start for which [`ShipperCursor::gone_before`] and the marks of losses tell what has left the sink.
+    pub async fn accounted_from(&self) -> Result<Option<u64>, SinkError> {
+        self.minute(ACCOUNTED_FROM).await
+    }
+
+    /// For a cursor of release 0.9.0, whose start is about to move back from this minute.
+    pub(super) async fn keep_accounted_from(&self, minute: u64) -> Result<(), SinkError> {
+        match (self.accounted().await?, self.accounted_from().await?) {
+            (Some(_), None) => self.note_minute(ACCOUNTED_FROM, minute).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the first minute from which the sink's `oldest` minutes lack no file, or `latest` if that is earlier. If records
+    /// from before then have left the sink, it notes so.
+    async fn note_gone(&self, oldest: Range<u64>, latest: u64) -> Result<u64, SinkError> {
+        let whole_from =
+            self.lost_within(oldest.clone()).await?.last().map_or(oldest.start, |minute| minute + 1);
+        let end = whole_from.min(latest);
+        if end > self.gone_before().await?.unwrap_or(0)
+            && removal_note(&self.sink, FileKind::Records, &(0..end)).await?.is_some()
+        {
+            self.note_minute(GONE_BEFORE, end).await?;
+        }
+        Ok(end)
+    }
+
+    /// The minute before which records had already left the sink when this shipper began, or its start moved back, if any had.
     pub async fn gone_before(&self) -> Result<Option<u64>, SinkError> {
         self.minute(GONE_BEFORE).await
     }
@@ -72,7 +105,7 @@ impl ShipperCursor {
     }
 
     pub(super) async fn forget_accounted(&self) -> Result<(), SinkError> {
-        self.delete_paths(&[GONE_BEFORE, ACCOUNTED].map(|name| self.path(name))).await
+        self.delete_paths(&[GONE_BEFORE, ACCOUNTED, ACCOUNTED_FROM].map(|name| self.path(name))).await
     }
 
     async fn minute(&self, name: &str) -> Result<Option<u64>, SinkError> {

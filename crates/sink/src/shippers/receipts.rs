@@ -39,6 +39,17 @@ pub struct Block {
     pub last: u64,
     /// It is asked only if `last` does not tell it.
     pub lifetime: Option<Lifetime>,
+    pub held: Held,
+}
+
+/// How much of a block its table should have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Held {
+    Whole,
+    /// The table's rules or its operator have deleted all but so many rows.
+    Rows(u64),
+    /// It was not sent, since the table's rules would have deleted it at once.
+    LeftOut,
 }
 
 /// When a table's TTL rules delete a block's last row.
@@ -55,7 +66,14 @@ impl Block {
 
     /// One of which only the day is known.
     pub fn of_day(id: u64, rows: u64, day: u64) -> Block {
-        Block { id, rows, first: day * DAY_SECONDS, last: (day + 1) * DAY_SECONDS - 1, lifetime: None }
+        Block {
+            id,
+            rows,
+            first: day * DAY_SECONDS,
+            last: (day + 1) * DAY_SECONDS - 1,
+            lifetime: None,
+            held: Held::Whole,
+        }
     }
 
     pub fn has_only_day(&self) -> bool {
@@ -67,7 +85,21 @@ impl Block {
         if self.has_only_day() { self.first } else { self.last }
     }
 
+    /// The fewest rows that its table should have.
+    pub fn least_rows(&self) -> u64 {
+        match self.held {
+            Held::Whole => self.rows,
+            Held::Rows(rows) => rows,
+            Held::LeftOut => 0,
+        }
+    }
+
     pub fn parse(word: &str) -> Option<Block> {
+        let (word, held) = match word.split_once('/') {
+            None => (word, Held::Whole),
+            Some((word, "0")) => (word, Held::LeftOut),
+            Some((word, rows)) => (word, Held::Rows(u64::from_str_radix(rows, 16).ok()?)),
+        };
         let mut numbers = word.split(':').map(|number| u64::from_str_radix(number, 16).ok());
         let (id, rows, first, length) =
             (numbers.next()??, numbers.next()??, numbers.next()??, numbers.next()??);
@@ -76,14 +108,15 @@ impl Block {
             .flatten()
             .zip(numbers.next().flatten())
             .map(|(end, rules)| Lifetime { end, rules });
-        Some(Block { id, rows, first, last: first.checked_add(length)?, lifetime })
+        Some(Block { id, rows, first, last: first.checked_add(length)?, lifetime, held })
     }
 }
 
 impl fmt::Display for Block {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:x}:{:x}:{:x}:{:x}", self.id, self.rows, self.first, self.last - self.first)?;
-        self.lifetime.iter().try_for_each(|Lifetime { end, rules }| write!(out, ":{end:x}:{rules:x}"))
+        self.lifetime.iter().try_for_each(|Lifetime { end, rules }| write!(out, ":{end:x}:{rules:x}"))?;
+        if self.held == Held::Whole { Ok(()) } else { write!(out, "/{:x}", self.least_rows()) }
     }
 }
 
@@ -282,6 +315,7 @@ mod tests {
             first: 7,
             last: 9,
             lifetime: id.checked_sub(2).map(|end| Lifetime { end, rules: 5 }),
+            held: [Held::LeftOut, Held::Whole, Held::Rows(26)][(id % 3) as usize],
         });
         let file = format!("connections/2027-01-05/09/41/{name}.1m.parquet");
         Receipt { file, blocks: Some(blocks.collect()), is_withdrawn: false }
@@ -298,7 +332,7 @@ mod tests {
     #[tokio::test]
     async fn a_day_without_files_keeps_its_blocks_in_one_file_though_two_shares_tidy_it() {
         let dir = tempfile::tempdir().unwrap();
-        let (cursor, kept) = (cursor(&dir), [receipt("a", &[1, u64::MAX]), receipt("b", &[3])]);
+        let (cursor, kept) = (cursor(&dir), [receipt("a", &[1, u64::MAX]), receipt("b", &[2, 3])]);
         cursor.note_delivered("1-of-2", &[kept[0].clone(), receipt("c", &[])]).await.unwrap();
         cursor.note_delivered("2-of-2", &kept[1..]).await.unwrap();
         futures::try_join!(cursor.condense(RECORDS, DAY), cursor.condense(RECORDS, DAY)).unwrap();

@@ -85,6 +85,11 @@ impl ShipperCursor {
     /// Writes both copies anew, and returns them, with any earlier start that was registered. `None` if another process
     /// ships other addresses under this name, or is about to.
     pub async fn register(&self, wanted: &Registration) -> Result<Option<Registration>, SinkError> {
+        if let Standing::Registered(earlier) = self.standing().await?
+            && wanted.from_minute < earlier.from_minute
+        {
+            self.keep_accounted_from(earlier.from_minute).await?;
+        }
         self.mark(wanted).await?;
         let Standing::Registered(agreed) = self.standing().await? else { return Ok(None) };
         if agreed.addresses != wanted.addresses {

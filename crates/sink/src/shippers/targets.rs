@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher;
 
 use super::missing::REFILLS;
-use super::oldest::{ACCOUNTED, GONE_BEFORE};
+use super::oldest::{ACCOUNTED, ACCOUNTED_FROM, GONE_BEFORE};
 use super::{Registration, SHIPPERS, ShipperCursor, Standing, last_part};
 use crate::SinkError;
 
@@ -29,6 +29,7 @@ impl ShipperCursor {
             self.forget_losses().await?;
             self.delete_under(&self.path(RECORDS)).await?;
             self.forget_missing().await?;
+            self.forget_expired().await?;
             self.forget_late_gaps().await?;
         }
         // Two that start together each find the other's mark. The slower must leave the winner's alone.
@@ -108,8 +109,8 @@ impl ShipperCursor {
         let present = std::collections::BTreeSet::from_iter(self.sink.list(&self.folder()).await?);
         let copy = async |path: String| {
             let place = &path[other.path("").len()..];
-            let is_of_table =
-                place.contains('/') || [SINK_ID, REFILLS, ACCOUNTED, GONE_BEFORE].contains(&place);
+            let is_of_table = place.contains('/')
+                || [SINK_ID, REFILLS, ACCOUNTED, ACCOUNTED_FROM, GONE_BEFORE].contains(&place);
             if !is_of_table || present.contains(&self.path(place)) {
                 return Ok(());
             }
@@ -121,8 +122,17 @@ impl ShipperCursor {
         stream::iter(self.sink.list(&other.folder()).await?)
             .map(copy)
             .buffer_unordered(COPIES_AT_ONCE)
-            .try_collect()
-            .await
+            .try_collect::<()>()
+            .await?;
+        match other.standing().await? {
+            Standing::Registered(its) => self.keep_accounted_from(its.from_minute).await,
+            Standing::New | Standing::Unknown => Ok(()),
+        }
+    }
+
+    /// Whether its receipts are for the target with this id.
+    pub async fn is_for(&self, id: &str) -> Result<bool, SinkError> {
+        Ok(self.target_marks(id).await?.0)
     }
 
     /// A number that tells this sink from others that are shipped to the same table. The cursor keeps it, so that it moves with
@@ -165,9 +175,10 @@ impl ShipperCursor {
     }
 }
 
-/// A table is asked for the blocks in its receipts, so those may follow its name to another server.
+/// A table is asked for the blocks in its receipts, so those may follow its name to another server. Nothing tells one collector
+/// from another, so its receipts follow too.
 fn shares_receipts(id: &str, other: &str) -> bool {
-    id.starts_with(TABLE_ID_PREFIX) && (is_table_number(other) || table_name(id) == table_name(other))
+    table_name(id) == table_name(other) || id.starts_with(TABLE_ID_PREFIX) && is_table_number(other)
 }
 
 /// Release 0.8.0 knew a table only by 32 digits.

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::source::{Source, look_up};
 use super::{KEY, assert_same_lines, json_lines, wait_for};
-use crate::harness::{Job, fail_with, succeed};
+use crate::harness::{Job, LIMIT, fail_with, succeed};
 
 /// Fewer than fill a socket's buffer, so that a collector which is slow to run loses none.
 const FEW: usize = 300;
@@ -201,10 +201,49 @@ fn no_file_gets_a_receipt_while_the_collectors_host_refuses_datagrams() {
     source.add("b", 1);
     wait_for("the refusal", || follower.process.output().contains("refused").then_some(()));
     assert_eq!(source.receipts(), 1);
-    let (collector, mut datagram) = (UdpSocket::bind(address).unwrap(), [0; 1280]);
-    let length = collector.recv(&mut datagram).unwrap();
-    assert_eq!(decoded(&datagram[..length]).len(), 1);
+    let collector = UdpSocket::bind(address).unwrap();
+    assert_eq!(decoded(&next_records(&collector)).len(), 1);
     wait_for("the second file", || (source.receipts() == 2).then_some(()));
+}
+
+/// The next datagram that is more than a message's header.
+fn next_records(collector: &UdpSocket) -> Vec<u8> {
+    collector.set_read_timeout(Some(LIMIT)).unwrap();
+    let mut datagram = [0; 1280];
+    let length =
+        std::iter::repeat_with(|| collector.recv(&mut datagram).unwrap()).find(|&length| length > 16);
+    datagram[..length.unwrap()].to_vec()
+}
+
+#[test]
+fn a_file_is_sent_again_if_the_host_withholds_its_refusal_and_refuses_a_later_datagram() {
+    let mut source = Source::new();
+    source.add("a", 1);
+    // Loopback withholds no refusal, so this socket swallows the first datagram in its place.
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = silent.local_addr().unwrap();
+    let pass = Job::start(&mut source.ship(&format!("--once --to ipfix://{address}")));
+    let lost = next_records(&silent);
+    drop(silent);
+    wait_for("the refusal", || (pass.has_printed("refused") || source.receipts() > 0).then_some(()));
+    assert_eq!(source.receipts(), 0);
+    let collector = UdpSocket::bind(address).unwrap();
+    assert_eq!(next_records(&collector)[16..], lost[16..]);
+    pass.succeeds();
+}
+
+#[test]
+fn two_collectors_do_not_split_one_cursors_records() {
+    let mut source = Source::new();
+    source.add("a", 1);
+    let collectors = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let start = |own: &UdpSocket| {
+        Job::start(&mut source.ship(&format!("--name one --to ipfix://{}", own.local_addr().unwrap())))
+    };
+    let first = start(&collectors[0]);
+    wait_for("the file", || (source.receipts() == 1).then_some(()));
+    let _second = start(&collectors[1]);
+    assert!(first.fails().contains("its own --name"));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `crosstap ship`, against ClickHouse's engine and librdkafka's mock cluster.
 
+mod changes;
 mod clickhouse;
 mod crashes;
 mod ipfix;

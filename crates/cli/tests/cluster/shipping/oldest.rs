@@ -134,3 +134,19 @@ fn a_shipper_and_a_search_say_what_had_left_the_sink_before_the_first_run() {
         assert!(!succeed(&mut rig.search("--from 2026-01-04")).contains(NOTE));
     }
 }
+
+#[test]
+fn a_start_that_moves_back_to_what_has_left_the_sink_leaves_searches_a_note() {
+    for is_gone in [false, true] {
+        let Some(mut rig) = Rig::start() else { return };
+        (1..4).for_each(|day| rig.add_day(day));
+        succeed(&mut rig.ship("--once --from 2026-01-04"));
+        is_gone.then(|| rig.source.expire_before(START + 2 * DAY));
+        succeed(&mut rig.ship("--once"));
+        succeed(&mut rig.ship("--once --from 2026-01-01"));
+        let said = succeed(&mut rig.search("--from 2026-01-02"));
+        assert_eq!(said.contains("may be missing"), is_gone, "{said}");
+        assert!(!succeed(&mut rig.search("--from 2026-01-03T23:59:00")).contains("may be missing"));
+        assert_eq!(rig.rows(), rig.source.lines().len());
+    }
+}

@@ -195,9 +195,13 @@ fn neither_a_dropped_day_nor_an_erasure_comes_back_even_with_a_later_refill() {
     ["1/2", "2/2"].iter().for_each(|share| _ = succeed(&mut rig.ship(&format!("--once --share {share}"))));
     (2..5).for_each(|day| rig.add_day(day));
     succeed(&mut rig.ship("--once"));
-    // A block that keeps a row needs no word from the operator.
     let newest = rig.server.sql("SELECT max(last_seen) FROM flows.records");
     rig.alter(&format!("DELETE WHERE last_seen = '{newest}'"));
+    for mut command in [rig.search(""), rig.ship("--once"), rig.ship("--refill"), rig.search("")] {
+        fail_with(&mut command, "has lost some of the rows of 2026-01-05 23:59");
+    }
+    assert_eq!(look_up(&rig.table, "--to 2026-01-05").len(), 9);
+    succeed(&mut rig.ship("--accept-missing"));
     succeed(&mut rig.ship("--once"));
     assert_eq!(look_up(&rig.table, "").len(), 11);
 
@@ -305,6 +309,31 @@ fn a_table_at_a_new_address_keeps_its_losses_and_its_drops_and_another_table_get
     let Some(other) = ClickHouse::start() else { return };
     succeed(&mut rig.source.ship(&format!("--to {} --once", other.table("records"))));
     assert_eq!(look_up(other.table("records"), ""), rig.source.lines());
+}
+
+#[test]
+fn a_new_cursor_goes_on_from_that_of_a_restored_server_and_from_no_other_servers() {
+    let (Some(mut rig), Some(other)) = (Rig::start(), ClickHouse::start()) else { return };
+    rig.ship_three_days(2);
+    let table = other.table("records");
+    let ship =
+        |name: &str, options: &str| rig.source.ship(&format!("--to {table} --name {name} --once {options}"));
+    succeed(&mut ship("other", "--from 2026-01-04"));
+    rig.alter("DROP PARTITION '2026-01-02'");
+    succeed(&mut rig.ship("--accept-missing"));
+    std::fs::remove_dir_all(rig.source.sink().join("shippers/other")).unwrap();
+    succeed(&mut ship("other", ""));
+    assert_eq!(look_up(&table, ""), rig.source.lines());
+
+    std::fs::remove_dir_all(rig.source.sink().join("shippers/other")).unwrap();
+    for name in ["records", "crosstap_progress"] {
+        let backup = rig.source.write(name, "");
+        rig.server.sql(&format!("SELECT * FROM flows.{name} INTO OUTFILE '{backup}' TRUNCATE FORMAT Native"));
+        other.sql(&format!("TRUNCATE TABLE flows.{name}"));
+        other.sql(&format!("INSERT INTO flows.{name} FROM INFILE '{backup}' FORMAT Native"));
+    }
+    succeed(&mut ship("restored", ""));
+    assert_eq!(look_up(&table, ""), look_up(&rig.table, ""));
 }
 
 #[test]

@@ -100,3 +100,15 @@ fn a_search_says_so_if_its_range_begins_before_the_shippers_start() {
     succeed(&mut rig.ship("--once --from 2026-01-02"));
     assert!(!is_noted("--from 2026-01-02") && rig.rows() == 6);
 }
+
+#[test]
+fn a_search_fails_for_a_tap_that_no_row_has_and_not_for_one_that_saw_nothing_in_its_range() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.add_day(1);
+    succeed(&mut rig.ship("--once"));
+    let tap = rig
+        .server
+        .sql("SELECT c2s_taps[1] FROM flows.records WHERE match(c2s_taps[1], '^[a-z0-9-]+$') LIMIT 1");
+    succeed(&mut rig.search(&format!("--tap {tap} --from 2026-02-01")));
+    fail_with(&mut rig.search(&format!("--tap {tap}x")), "has the tap");
+}

@@ -3,13 +3,15 @@
 use crosstap_timing::{DAY, SECOND};
 
 use super::servers::ClickHouse;
-use super::source::Source;
+use super::source::{Source, look_up};
 use super::wait_for;
-use crate::harness::{Job, capture_now, crosstap, succeed};
+use crate::harness::{Job, capture_now, crosstap, fail_with, succeed};
+
+const EARLIER_RULE: &str = "by an earlier --keep";
 
 fn add_aged(source: &mut Source, age_days: u64, count: usize) {
     source.maker.time = capture_now() - age_days * DAY;
-    source.add(&format!("age-{age_days}"), count);
+    source.add(&format!("analyze-0-{age_days}"), count);
 }
 
 #[test]
@@ -96,7 +98,14 @@ fn a_row_that_a_user_has_deleted_makes_no_other_come_twice() {
     ship("first");
     let latest = server.sql("SELECT toUnixTimestamp64Micro(max(last_seen)) FROM flows.t");
     server.sql(&format!("ALTER TABLE flows.t DELETE WHERE toUnixTimestamp64Micro(last_seen) = {latest} SETTINGS mutations_sync = 1"));
-    ship("second");
+    fail_with(
+        &mut source.ship(&format!("--to {} --once --name second", server.table("t"))),
+        "some of the rows",
+    );
+    std::fs::remove_dir_all(source.sink().join("shippers")).unwrap();
+    let anew = |option: &str| source.ship(&format!("--to {} {option}", server.table("t")));
+    fail_with(&mut anew("--once"), "some of the rows");
+    succeed(&mut anew("--accept-missing"));
     assert_eq!(server.sql("SELECT count() FROM flows.t"), "4");
 }
 
@@ -131,5 +140,43 @@ fn what_a_rule_has_deleted_is_neither_missed_nor_refilled() {
         server.sql(&format!("SYSTEM STOP MERGES flows.{name}"));
         ship(&source, "--refill");
         assert_eq!(rows(), "2", "{rule}");
+        let said = succeed(&mut crosstap(&format!("records {table} --from 3d")));
+        assert!(said.contains(if name == "all" { EARLIER_RULE } else { "may have expired" }), "{said}");
     }
+}
+
+#[test]
+fn a_longer_keep_brings_the_files_that_the_shorter_left_out_and_searches_tell_of_those_that_are_gone() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (mut source, table) = (Source::new(), server.table("records"));
+    [40, 20, 10, 1].into_iter().for_each(|age| add_aged(&mut source, age, 3));
+    let ship = |keep: &str| succeed(&mut source.ship(&format!("--to {table} --once --keep {keep}")));
+    let is_noted =
+        |from: &str| succeed(&mut crosstap(&format!("records {table} --from {from}"))).contains(EARLIER_RULE);
+    ship("7d");
+    assert!(!is_noted("50d"), "the table's own rule explains it");
+    server.sql("ALTER TABLE flows.records MODIFY TTL last_seen + INTERVAL 30 DAY");
+    assert!(is_noted("15d"));
+    source.expire_before(capture_now() - 30 * DAY);
+    assert_eq!(source.lines().len(), 9);
+    ship("90d");
+    assert_eq!(look_up(&table, ""), source.lines());
+    assert_eq!(["50d", "30d"].map(is_noted), [true, false]);
+}
+
+#[test]
+fn what_a_rule_kept_from_a_released_cursor_is_told_of_after_a_longer_keep() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (mut source, table) = (Source::new(), server.table("records"));
+    let file = {
+        source.maker.time = capture_now() - 20 * DAY;
+        source.add("old", 3)
+    };
+    // Such a receipt is all that release 0.9.0 kept of the file.
+    let cursor = crosstap_sink::ShipperCursor::new(&crate::harness::open(&source.sink()), "one");
+    let path = file.strip_prefix(source.sink()).unwrap().to_str().unwrap();
+    let receipt = crosstap_sink::Receipt { blocks: Some(Vec::new()), ..crosstap_sink::Receipt::plain(path) };
+    crate::harness::block_on(cursor.note_delivered("1-of-1", &[receipt])).unwrap();
+    succeed(&mut source.ship(&format!("--to {table} --name one --once --keep 90d")));
+    assert!(succeed(&mut crosstap(&format!("records {table} --from 30d"))).contains(EARLIER_RULE));
 }

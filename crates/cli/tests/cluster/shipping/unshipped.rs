@@ -233,3 +233,32 @@ fn a_finished_shippers_statement_grows_old_and_does_not_outlive_its_rows() {
     server.sql(&format!("INSERT INTO flows.crosstap_progress {aged}"));
     assert!(succeed(&mut search()).contains("The answer is as of"));
 }
+
+#[test]
+fn a_shipper_that_starts_again_vouches_for_nothing_that_it_has_not_looked_at() {
+    // The file that the table lacks is newer than the earlier run's last, or older, or was left out.
+    for (day, first_from) in [(3, "2026-01-01"), (1, "2026-01-01"), (1, "2026-01-03")] {
+        let Some(mut rig) = super::restores::Rig::start() else { return };
+        rig.add_day(2);
+        succeed(&mut rig.ship(&format!("--once --from {first_from}")));
+        rig.add_day(day);
+        // Only its first statement gets through, as if it were killed just then.
+        let statements = "FROM flows.crosstap_progress WHERE records LIKE '% sink %'";
+        rig.server.sql("SYSTEM STOP MERGES flows.crosstap_progress");
+        let before = rig.server.sql(&format!("SELECT max(as_of_us) {statements}"));
+        rig.server.deny("^INSERT INTO `flows`.`records`");
+        fail_with(&mut rig.ship("--from 2026-01-01"), "ACCESS_DENIED");
+        rig.server.deny("");
+        let first = format!(
+            "SELECT records, toUnixTimestamp64Micro(now64(6)), progress {statements} AND as_of_us > {before} ORDER BY as_of_us LIMIT 1"
+        );
+        rig.server.sql(&format!("INSERT INTO flows.crosstap_progress {first}"));
+        let range = format!("--from 2026-01-0{} --to 2026-01-0{}", day + 1, day + 2);
+        let output = rig.search(&range).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(said.contains("may not be whole"), "{said}");
+        assert_eq!(output.status.success(), (day, first_from) == (1, "2026-01-01"), "{said}");
+        rig.assert_whole();
+        assert!(!succeed(&mut rig.search(&range)).contains("may not be whole"));
+    }
+}
