@@ -6,7 +6,6 @@
 
 mod agent;
 mod busy_mark;
-mod cluster_mark;
 mod company;
 mod detour;
 mod fleet;
@@ -15,6 +14,7 @@ mod hold_note;
 mod keeper;
 mod link;
 mod link_log;
+mod mark;
 mod open_watch;
 mod parked;
 mod scribe;

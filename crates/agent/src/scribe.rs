@@ -2,15 +2,16 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use crosstap_clocks::Correction;
 use crosstap_host::clock::wall_time;
 use crosstap_protocol::messages::SpoolState;
-use crosstap_protocol::tap_buffer::{LeftSources, TapBuffer};
+use crosstap_protocol::tap_buffer::{Followed, LeftSources, TapBuffer};
 
 use crate::agent::{Options, ROUND};
 use crate::busy_mark::BusyMark;
-use crate::cluster_mark::ClusterMark;
 use crate::company::{Company, Presence};
 use crate::hold_note::{HoldFile, HoldNote};
+use crate::mark::Mark;
 use crate::shared::{PendingWrites, SharedTap, SharedTapState};
 use crate::spool::{Spool, SpoolKind, SpoolPlace};
 
@@ -23,7 +24,9 @@ pub struct Scribe<'a> {
     /// Only a live tap with a spool has one.
     busy_mark: Option<BusyMark>,
     /// Likewise.
-    cluster_mark: Option<ClusterMark>,
+    cluster_mark: Option<Mark<Followed>>,
+    /// Likewise.
+    clock_mark: Option<Mark<Correction>>,
     /// Only a successor with a spool has one, while it holds.
     hold_file: Option<HoldFile>,
 }
@@ -41,11 +44,26 @@ impl<'a> Scribe<'a> {
         if let Some(mark) = &busy_mark {
             shared.state.lock().buffer.expected.recall(mark.stored.clone());
         }
-        let cluster_mark = has_mark.then(|| ClusterMark::open(&options.spool_dir, &shared.name));
-        if let Some(followed) = cluster_mark.as_ref().and_then(|mark| mark.followed.as_ref()) {
+        let cluster_mark = has_mark
+            .then(|| Mark::open(&options.spool_dir, &shared.name, "cluster", "which cluster to follow"));
+        if let Some(followed) = cluster_mark.as_ref().and_then(|mark| mark.value.as_ref()) {
             shared.state.lock().buffer.recall_followed(followed);
         }
-        Scribe { shared, spool, presence, company: Company::default(), busy_mark, cluster_mark, hold_file }
+        let clock_mark = has_mark
+            .then(|| Mark::open(&options.spool_dir, &shared.name, "clock", "how to correct its clock"));
+        if let Some(correction) = clock_mark.as_ref().and_then(|mark| mark.value) {
+            shared.state.lock().buffer.recall_correction(correction);
+        }
+        Scribe {
+            shared,
+            spool,
+            presence,
+            company: Company::default(),
+            busy_mark,
+            cluster_mark,
+            clock_mark,
+            hold_file,
+        }
     }
 
     /// Set `is_over` under the tap's lock, and signal the change.
@@ -73,6 +91,13 @@ impl<'a> Scribe<'a> {
             if let Some(mark) = &mut self.cluster_mark {
                 let followed = shared.state.lock().buffer.followed();
                 followed.into_iter().for_each(|followed| mark.write(followed));
+            }
+            if let Some(mark) = &mut self.clock_mark {
+                let correction = shared.state.lock().buffer.correction_to_leave();
+                correction
+                    .filter(|&own| own != mark.value.unwrap_or_default())
+                    .into_iter()
+                    .for_each(|own| mark.write(own));
             }
             if let Some(mark) = self.busy_mark.as_mut().filter(|mark| mark.is_due()) {
                 let left = sources_to_leave(&shared.state.lock().buffer);

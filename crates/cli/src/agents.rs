@@ -120,7 +120,11 @@ pub fn open_captures(arguments: &[OsString], config: &Config) -> anyhow::Result<
     if let Some(spool) = grouped.inputs().spooled.values().flatten().next() {
         bail!("{} is a spool, which only `crosstap analyze` reads", spool.display());
     }
-    Ok(grouped)
+    Ok(with_nats(grouped, &config.nats))
+}
+
+pub fn with_nats(grouped: Grouped, nats: &[crosstap_record::Nat]) -> Grouped {
+    grouped.with_nats(nats.iter().map(|nat| [&nat.inside_taps[..], &nat.outside_taps[..]]))
 }
 
 /// The taps that `analyze` would make of the files.

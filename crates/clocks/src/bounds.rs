@@ -13,6 +13,32 @@ pub(crate) const MANY_CONNECTIONS: usize = 10;
 const LONGEST_LINK: SignedMicros = SignedMicros::from_millis(100);
 /// Stands for no bound. Two of these can be added.
 pub(crate) const UNBOUND: i64 = 1 << 60;
+/// Stamps are rounded, so a bound may be broken by so many microseconds.
+pub(crate) const ROUNDING: i64 = 2;
+
+/// What each way bounds.
+pub(crate) type WayBounds = BTreeMap<WayName, SignedMicros>;
+/// From one tap to another.
+pub(crate) type WayName = (TapId, TapId, Proof);
+
+pub(crate) enum Weight {
+    Void,
+    /// See [`Bounds::doubtful`].
+    Doubtful,
+    Proved,
+}
+
+impl Weight {
+    /// A firewall that raises the TTL turns the link round, and the packets that come back show that.
+    pub fn of((from, to, proof): WayName, most: SignedMicros, ways: &WayBounds) -> Weight {
+        let has = |from, to, proof| ways.contains_key(&(from, to, proof));
+        match proof {
+            Proof::Ttl if has(from, to, Proof::RoundTrip) => Weight::Void,
+            Proof::Ttl if most >= -LONGEST_LINK && !has(to, from, Proof::Ttl) => Weight::Doubtful,
+            _ => Weight::Proved,
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Bounds {
@@ -51,17 +77,13 @@ impl Bounds {
         Bounds::of_ways(taps, ways.collect())
     }
 
-    pub(crate) fn of_ways(taps: usize, ways: BTreeMap<(TapId, TapId, Proof), SignedMicros>) -> Bounds {
+    pub(crate) fn of_ways(taps: usize, ways: WayBounds) -> Bounds {
         let mut bounds = Bounds::none(taps);
-        for (&(from, to, proof), &most) in &ways {
-            // A firewall that raises the TTL turns the link round, and the packets that come back show that.
-            let has = |from, to, proof| ways.contains_key(&(from, to, proof));
-            match proof {
-                Proof::Ttl if has(from, to, Proof::RoundTrip) => {}
-                Proof::Ttl if most >= -LONGEST_LINK && !has(to, from, Proof::Ttl) => {
-                    bounds.doubtful.push((from.into(), to.into(), most))
-                }
-                _ => bounds.add(from.into(), to.into(), most),
+        for (&way @ (from, to, _), &most) in &ways {
+            match Weight::of(way, most, &ways) {
+                Weight::Void => {}
+                Weight::Doubtful => bounds.doubtful.push((from.into(), to.into(), most)),
+                Weight::Proved => bounds.add(from.into(), to.into(), most),
             }
         }
         bounds

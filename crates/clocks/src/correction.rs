@@ -38,7 +38,7 @@ impl Correction {
     }
 
     /// What was taken off the stamp that became `time`.
-    pub(crate) fn taken_at(self, time: CaptureTime) -> SignedMicros {
+    pub fn taken_at(self, time: CaptureTime) -> SignedMicros {
         (0..4).fold(self.before, |taken, _| self.at(time.saturating_add_signed(taken)))
     }
 

@@ -221,9 +221,9 @@ struct Tally {
 
 impl Tally {
     fn add(&mut self, own: &Precedence) {
-        self.all.insert(own.connection);
+        self.all.insert(own.witness);
         let way = self.by_way.entry((own.from, own.to, own.proof)).or_default();
-        if way.insert(own.connection) {
+        if way.insert(own.witness) {
             self.busiest = self.busiest.max(way.len());
             self.lacking.get_mut(way.len()).into_iter().for_each(|ways| *ways += 1);
             self.lacking.get_mut(way.len() - 1).into_iter().for_each(|ways| *ways = ways.saturating_sub(1));

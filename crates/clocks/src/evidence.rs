@@ -30,7 +30,8 @@ pub struct Precedence {
     pub from: TapId,
     pub to: TapId,
     pub proof: Proof,
-    pub connection: u32,
+    /// Those that share it count as one: in a cluster a client's network, and in files a connection.
+    pub witness: u32,
     pub time: CaptureTime,
     pub delay: SignedMicros,
 }
@@ -53,19 +54,19 @@ impl Precedence {
                     let [from, to] = [from, to].map(|tap| tap as TapId);
                     let is_handshake = proof == Proof::Answer && !effect.is_plain_ack;
                     let kind = if is_handshake { &mut handshakes } else { &mut all };
-                    kind.push(Precedence { from, to, proof, connection: cause.connection, time, delay });
+                    kind.push(Precedence { from, to, proof, witness: cause.connection, time, delay });
                 });
             }
         }
         // A SYN proxy answers before it replays the SYN. It also shifts the server's numbers, so nothing matches the other way.
-        let ways: HashSet<_> = all.iter().map(|own| (own.connection, own.from, own.to)).collect();
-        all.extend(handshakes.into_iter().filter(|own| ways.contains(&(own.connection, own.to, own.from))));
+        let ways: HashSet<_> = all.iter().map(|own| (own.witness, own.from, own.to)).collect();
+        all.extend(handshakes.into_iter().filter(|own| ways.contains(&(own.witness, own.to, own.from))));
         all
     }
 
     /// One for each connection and way: the median of copies, and the lower quartile of answers. A mirror's drop can make a delay too short.
     pub fn by_connection(mut all: Vec<Precedence>) -> Vec<Precedence> {
-        let way = |own: &Precedence| (own.from, own.to, own.proof, own.connection);
+        let way = |own: &Precedence| (own.from, own.to, own.proof, own.witness);
         all.sort_unstable_by_key(|own| (way(own), own.delay, own.time));
         let typical =
             |alike: &[Precedence]| alike[alike.len() / if alike[0].proof == Proof::Answer { 4 } else { 2 }];
@@ -126,13 +127,14 @@ pub struct Level {
     pub(crate) from: TapId,
     pub(crate) to: TapId,
     pub(crate) connection: u32,
+    pub(crate) witness: u32,
     pub(crate) series: u32,
     pub(crate) delay: Delay,
 }
 
 impl Evidence {
     /// Adds what some taps' samples of one connection show.
-    pub(crate) fn add(&mut self, samples: BTreeMap<TapId, TapSample>) {
+    pub(crate) fn add(&mut self, witness: u32, samples: BTreeMap<TapId, TapSample>) {
         let (taps, samples): (Vec<_>, Vec<_>) = samples.into_iter().unzip();
         let Some(&HashSighting { connection, .. }) = samples.iter().find_map(|own| own.sightings.first())
         else {
@@ -141,13 +143,14 @@ impl Evidence {
         let precedences = Precedence::all(&samples);
         for ((from, to), all) in Delays::of(&samples, &precedences).0 {
             for (series, delays) in all {
-                let level = |delay| Level { from: taps[from], to: taps[to], connection, series, delay };
+                let level =
+                    |delay| Level { from: taps[from], to: taps[to], connection, witness, series, delay };
                 self.levels.extend(delays.into_iter().reduce(Delay::least).map(level));
             }
         }
         self.precedences.extend(Precedence::by_connection(precedences).into_iter().map(|own| {
             let [from, to] = [own.from, own.to].map(|at| taps[usize::from(at)]);
-            Precedence { from, to, ..own }
+            Precedence { from, to, witness, ..own }
         }));
     }
 

@@ -31,7 +31,7 @@ pub(crate) fn find(precedences: impl Iterator<Item = Precedence>, least: usize) 
     let mut found = Vec::new();
     for (taps, all) in ways {
         for early in all.chunk_by(|a, b| a.0 == b.0).filter(|alike| alike[0].0 && alike.len() >= least) {
-            if HashSet::<_>::from_iter(early.iter().map(|own| own.1.connection)).len() >= LEAST_CONNECTIONS {
+            if HashSet::<_>::from_iter(early.iter().map(|own| own.1.witness)).len() >= LEAST_CONNECTIONS {
                 // It has taken a while to get that far, and to come back.
                 let (start, end) = (early[0].1.time, early[early.len() - 1].1.time);
                 let span = start.saturating_sub((end - start) / 2)..end.saturating_add((end - start) / 2);

@@ -52,7 +52,7 @@ pub struct Known {
 }
 
 pub struct FlowTrace {
-    name: FlowName,
+    pub(crate) name: FlowName,
     /// It has shown a SYN, and payload.
     pub opened: bool,
     pub has_data: bool,
@@ -63,6 +63,8 @@ pub struct FlowTrace {
     /// Its first and highest acknowledgement, and the most by which one advanced.
     pub acks: Option<(u32, u32)>,
     pub longest_ack_step: u32,
+    /// The time and the TTL of its first packet, if that is a SYN or a SYN-ACK. Its number is then the `lowest_seq`.
+    pub(crate) opening: Option<(CaptureTime, u8)>,
     last: CaptureTime,
     /// Before this time it may resend what this tap has not seen.
     settled: CaptureTime,
@@ -161,6 +163,7 @@ impl Flows {
             longest_skip: 0,
             acks: None,
             longest_ack_step: 0,
+            opening: first.flags().any(Flags::SYN).then_some((time, first.ttl())),
             last: time,
             settled: if first.flags().any(Flags::SYN) { time } else { time + RESENT_WITHIN },
             stalls: Vec::new(),

@@ -55,6 +55,13 @@ impl Delay {
     }
 }
 
+/// A series that shows a move.
+#[derive(Clone, Copy)]
+pub(crate) struct Follower {
+    pub way: (usize, usize),
+    pub series: u32,
+}
+
 /// Whether the series moves as it would if a clock did.
 pub fn moves(series: &[Delay]) -> bool {
     Trend::of(series).is_some()
@@ -101,12 +108,24 @@ impl Delays {
     /// When which tap's clock moved. A move at one of two taps spoils all that they share, so it goes to the one that
     /// disagrees with more taps, or agrees with fewer, or else to the second.
     pub fn find_moves(&self) -> BTreeMap<usize, Vec<ClockMove>> {
-        let mut found = BTreeMap::<_, Vec<ClockMove>>::new();
+        self.find_moves_shown_by(|_, _| true)
+    }
+
+    /// The same, but only of the taps whose followers `are_enough`.
+    pub(crate) fn find_moves_shown_by(
+        &self,
+        are_enough: impl Fn(usize, &[Follower]) -> bool,
+    ) -> BTreeMap<usize, Vec<ClockMove>> {
+        let mut found = BTreeMap::<_, (Vec<ClockMove>, Vec<Follower>)>::new();
         for (&(from, to), forth) in &self.0 {
             let Some(back) = self.0.get(&(to, from)) else { continue };
             for trend in forth.values().filter_map(|series| Trend::of(series)) {
-                if trend.is_shared_by(back, -1) && trend.is_shared_by(forth, 1) {
-                    found.entry((from.min(to), from.max(to))).or_default().extend(trend.moves());
+                if let Some(of_back) = trend.followers((to, from), back, -1)
+                    && let Some(of_forth) = trend.followers((from, to), forth, 1)
+                {
+                    let (moves, followers) = found.entry((from.min(to), from.max(to))).or_default();
+                    moves.extend(trend.moves());
+                    followers.extend([of_back, of_forth].concat());
                 }
             }
         }
@@ -116,11 +135,14 @@ impl Delays {
         };
         let pairs_of =
             |tap| (found.keys().filter(|&&(a, b)| a == tap || b == tap).count(), Reverse(agreements(tap)));
-        let mut by_tap = BTreeMap::<_, Vec<_>>::new();
-        for (&(a, b), moves) in &found {
-            by_tap.entry(if pairs_of(a) > pairs_of(b) { a } else { b }).or_default().extend_from_slice(moves);
+        let mut by_tap = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for (&(a, b), (moves, followers)) in &found {
+            let all = by_tap.entry(if pairs_of(a) > pairs_of(b) { a } else { b }).or_default();
+            all.0.extend_from_slice(moves);
+            all.1.extend_from_slice(followers);
         }
-        by_tap.into_iter().map(|(tap, moves)| (tap, without_overlaps(moves))).collect()
+        by_tap.retain(|&tap, (_, followers)| are_enough(tap, followers));
+        by_tap.into_iter().map(|(tap, (moves, _))| (tap, without_overlaps(moves))).collect()
     }
 }
 
@@ -234,8 +256,13 @@ impl Trend {
         (self.levels[at].is_none() && (after - before).abs() <= tolerance).then_some(before)
     }
 
-    /// Whether most of the series that can tell follow it.
-    fn is_shared_by(&self, others: &BTreeMap<u32, Vec<Delay>>, sign: i64) -> bool {
+    /// The series of a way that follow it, if those are most that can tell.
+    fn followers(
+        &self,
+        way: (usize, usize),
+        others: &BTreeMap<u32, Vec<Delay>>,
+        sign: i64,
+    ) -> Option<Vec<Follower>> {
         // A short one may lie in two parts, and see next to nothing of the move between them.
         let is_long = |levels: &Levels| {
             let mut times = levels.iter().flatten().map(|&(_, time)| time);
@@ -243,9 +270,12 @@ impl Trend {
         };
         let votes = others.iter().filter_map(|(&name, other)| {
             let levels = Some(self.levels_of(other)).filter(is_long)?;
-            self.is_followed_by(&levels, sign, name == COPIES && other.len() < FEW_COPIES)
+            let follows = self.is_followed_by(&levels, sign, name == COPIES && other.len() < FEW_COPIES)?;
+            Some(follows.then_some(Follower { way, series: name }))
         });
-        votes.map(|follows| if follows { 1 } else { -1 }).sum::<i64>() > 0
+        let votes = Vec::from_iter(votes);
+        let followers = Vec::from_iter(votes.iter().flatten().copied());
+        (2 * followers.len() > votes.len()).then_some(followers)
     }
 
     /// Between two of these, it has moved by less than counts.

@@ -3,10 +3,8 @@
 use crosstap_timing::{Micros, SignedMicros};
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{Bounds, UNBOUND};
+use crate::bounds::{Bounds, ROUNDING, UNBOUND};
 
-/// Stamps are rounded, so a bound may be broken by so many microseconds.
-const ROUNDING: i64 = 2;
 /// A clock that is bounded from one side only goes so far beyond that bound, since half of the delays are shorter.
 const MARGIN: i64 = 250;
 /// Two moves are alike if they differ by at most one part in so many.
@@ -120,7 +118,7 @@ impl Bounds {
         for &tap in order.iter().rev().filter(|&&tap| current[tap] != 0) {
             let (room, undone, own) = (left.room(tap, &moves), -current[tap], moves[tap].unwrap_or(0));
             let is_better = |middle: i64| match own {
-                0 => middle.abs_diff(undone) < middle.unsigned_abs(),
+                0 => room.width() < u64::MAX && middle.abs_diff(undone) < middle.unsigned_abs(),
                 _ => true,
             };
             if room.allows(undone) && room.middle().is_some_and(is_better) {

@@ -59,6 +59,8 @@ pub struct Inputs {
 /// Taps whose clocks have yet to be compared.
 pub struct Grouped {
     inputs: Inputs,
+    /// The captured taps that have a NAT between them.
+    nat_pairs: Vec<[usize; 2]>,
     pool: rayon::ThreadPool,
     tolerance: SignedMicros,
     memory_bytes: u64,
@@ -110,7 +112,13 @@ pub fn open_until(
     if let Some(tap) = captured.iter().find(|tap| spooled.contains_key(&tap.name)) {
         bail!("tap {:?} has both spools and captures; give them different names", tap.name);
     }
-    Ok(Grouped { inputs: Inputs { captured, spooled }, pool, tolerance, memory_bytes: options.memory_bytes })
+    Ok(Grouped {
+        inputs: Inputs { captured, spooled },
+        nat_pairs: Vec::new(),
+        pool,
+        tolerance,
+        memory_bytes: options.memory_bytes,
+    })
 }
 
 /// Makes tap `name` of one pipe that was opened from `path`. The pipe is read to its end and copied.
@@ -133,19 +141,32 @@ impl Grouped {
         self
     }
 
+    /// Takes the names of each NAT's inside taps and of its outside ones, so that their clocks can be compared.
+    pub fn with_nats<'a>(mut self, nats: impl Iterator<Item = [&'a [String]; 2]>) -> Grouped {
+        let find = |name: &String| self.inputs.captured.iter().position(|tap| tap.name == *name);
+        for [inside, outside] in nats {
+            let pairs = inside
+                .iter()
+                .filter_map(find)
+                .flat_map(|a| outside.iter().filter_map(find).map(move |b| [a, b]));
+            self.nat_pairs.extend(pairs.filter(|[a, b]| a != b));
+        }
+        self
+    }
+
     pub fn align(self) -> Inputs {
         self.align_reading(&()).0
     }
 
     /// As [`align`](Self::align). It also returns what `reader` has made of each tap whose frames needed no correction.
     pub fn align_reading<R: PrescanReader>(self, reader: &R) -> (Inputs, Vec<Prescanned<R::Output>>) {
-        let Grouped { mut inputs, pool, tolerance, memory_bytes } = self;
+        let Grouped { mut inputs, nat_pairs, pool, tolerance, memory_bytes } = self;
         let taps = &mut inputs.captured;
         let prescanned = pool.install(|| {
             if taps.len() < 2 {
                 return Vec::from_iter(taps.iter().map(|_| None));
             }
-            let prescanned = clocks::align(taps, tolerance, memory_bytes, reader);
+            let prescanned = clocks::align(taps, &nat_pairs, tolerance, memory_bytes, reader);
             let is_right = |tap: &CapturedTap| tap.largest_clock_offset().is_zero() && tap.gaps.is_empty();
             prescanned
                 .into_iter()

@@ -1088,3 +1088,34 @@ fn stamps_that_jitter_past_another_taps_name_only_neighbours() {
     let links = links_of_one_loss(|tap, time_us| if tap == 1 { scatter_us(time_us) } else { 0 });
     assert!(!links.contains(&Some((2, 0))), "the taps are no neighbours");
 }
+
+#[test]
+fn a_wrong_clock_beside_a_declared_nat_is_told_from_its_sound_neighbour() {
+    let names = ["access", "inside", "outside", "peer"].map(String::from);
+    let at_place = |place: i64| {
+        let frames = (0..40).flat_map(|n| download(40_000 + n, i64::from(n) * 100_000, 1, 10_000));
+        let seen = |mut frame: Frame| {
+            let (hops, client_at) = if frame.is_clients { (place, 26) } else { (3 - place, 30) };
+            let port = frame.data[if frame.is_clients { 35 } else { 37 }];
+            // Each connection has numbers of its own, and beyond the NAT another address.
+            (frame.data[38], frame.data[42], frame.data[22]) = (port, port, 64 - hops as u8);
+            frame.data[client_at] += u8::from(place > 1);
+            Frame { time_us: frame.time_us + 50 * hops, ..frame }
+        };
+        Vec::from_iter(frames.map(seen))
+    };
+    for (wrong, offset_us) in (0..4).flat_map(|wrong| [37 * SECOND, -100_000].map(|us| (wrong, us))) {
+        let expected_us = [0, 1, 2, 3].map(|place| if place == wrong { offset_us } else { 0 });
+        let folder = Folder::of(
+            &[0, 1, 2, 3].map(|at| (&*names[at], pcap(&shifted(&at_place(at as i64), expected_us[at])))),
+        );
+        let options = Options { max_skew: RULES.max_skew, threads: 2, memory_bytes: 1 << 30 };
+        let inputs = crosstap_inputs::open(&names.each_ref().map(|name| folder.path(name)), options).unwrap();
+        let taps = open_taps(inputs.with_nats([[&names[1..2], &names[2..3]]].into_iter()), RULES).unwrap();
+        let found_us = Vec::from_iter(taps.iter().map(|tap| tap.clock_correction().as_micros()));
+        assert!(
+            found_us.iter().zip(expected_us).all(|(found, us)| found.abs_diff(us) < 200),
+            "{found_us:?}, not {expected_us:?}"
+        );
+    }
+}

@@ -97,6 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let inputs = agents::open_inputs(&args.files, max_skew, threads, memory_bytes, Arc::clone(&stop_pipes))?;
     // What a signal has cut short cannot be read again, so no further signal stops its analysis.
     let was_signalled = stop_pipes.load(Ordering::SeqCst);
+    let inputs = agents::with_nats(inputs, groups.nats().declared());
     let taps = open_taps(inputs.with_complete(args.complete.is_stated), settings.rules)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);

@@ -255,11 +255,12 @@ fn a_file_that_was_too_far_ahead_goes_on_once_its_time_has_come() {
     assert_eq!(sightings(&rig.wait_for_export(2)), 2);
 }
 
-/// An acknowledgement of the connection on `port`, which has passed so many routers.
-fn pcap_ack(time: CaptureTime, port: u8, from_client: bool, hops: u8) -> Vec<u8> {
+/// One of the three packets of the handshake on `port`, which has a client of its own. It has passed so many routers.
+fn pcap_handshake(time: CaptureTime, port: u8, turn: u8, hops: u8) -> Vec<u8> {
     let mut frame = pcap_syn(time, port);
-    (frame[21], frame[24], frame[47], frame[49]) = (port, 64 - hops, 1, 0x10);
-    if !from_client {
+    (frame[21], frame[24], frame[30]) = (port, 64 - hops, port);
+    (frame[43], frame[47], frame[49]) = [(1, 0, 0x02), (1, 2, 0x12), (2, 2, 0x10)][usize::from(turn)];
+    if turn == 1 {
         frame[28..36].rotate_left(4);
         frame[36..40].rotate_left(2);
     }
@@ -280,8 +281,9 @@ fn a_live_taps_clock_is_corrected_and_named_and_stays_so_when_its_agent_and_the_
         let now = capture_now() - 2 * MILLISECOND;
         for ((_, pipe), place) in taps.iter_mut().zip(0..) {
             let time = now - u64::from(place == 1) * 20 * MILLISECOND;
-            let frames = [(true, place, 0), (false, 2 - place, 1000)].map(|(from_client, hops, after_us)| {
-                pcap_ack(time + (after_us + 100 * u64::from(hops)) * MICROSECOND, port, from_client, hops)
+            let frames = [(0, place), (1, 2 - place), (2, place)].map(|(turn, hops)| {
+                let after_us = 500 * u64::from(turn) + 100 * u64::from(hops);
+                pcap_handshake(time + after_us * MICROSECOND, port, turn, hops)
             });
             pipe.write_all(&frames.concat()).unwrap();
             pipe.set_clock(Some(0));
@@ -320,4 +322,15 @@ fn a_live_taps_clock_is_corrected_and_named_and_stays_so_when_its_agent_and_the_
             && now.taps[1].watermark > Some(shown + 5 * SECOND)
             && corrections(now) == expected
     });
+
+    // An agent that starts in an outage has the correction from its host.
+    (0..3).filter(|&node| node != leader).for_each(|node| rig.cluster.nodes[node].kill().unwrap());
+    taps[1] = start(&rig, "b");
+    (201..=254).for_each(|port| show(&mut taps, port));
+    let shown = capture_now();
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    wait(&mut rig, "export", |status| status.committed > shown + 3 * SECOND && status.outbox_files == 0);
+    let records = read(&rig.sink(), &mut Default::default());
+    let last = records.iter().find(|record| record.client.port() == 1024 + 254).unwrap();
+    assert_eq!((last.c2s.taps.len(), last.last_seen - last.first_seen), (3, 1200 * MICROSECOND));
 }

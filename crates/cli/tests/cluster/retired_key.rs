@@ -96,8 +96,13 @@ fn it_gets_a_small_frame_and_a_deadline() {
         let parts = vec![Part { shard: ShardId(0), covers: MICROSECOND, gaps, slice, packets: 0 }; 10_000];
         _ = writer
             .send(
-                &ToNode::Data(Data { step_start: CaptureTime::ZERO, settled: CaptureTime::ZERO, parts })
-                    .encode(),
+                &ToNode::Data(Data {
+                    step_start: CaptureTime::ZERO,
+                    settled: CaptureTime::ZERO,
+                    is_steered: false,
+                    parts,
+                })
+                .encode(),
             )
             .await;
         for reader in [large, silent, rejected] {

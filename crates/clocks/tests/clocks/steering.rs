@@ -167,6 +167,7 @@ fn a_syn_proxy_that_answers_before_it_replays_the_syn_moves_no_clock() {
         };
         let sightings = vec![
             seen(0, 0, Side::High, Flags::SYN | Flags::ACK, 7000, 101),
+            seen(0, 10, Side::Low, Flags::ACK, 101, 7001),
             seen(1, 20, Side::Low, Flags::SYN, 100, 0),
             seen(1, 30, Side::Low, Flags::ACK, 101, 900_001),
         ];
@@ -174,4 +175,35 @@ fn a_syn_proxy_that_answers_before_it_replays_the_syn_moves_no_clock() {
     };
     let outcome = run(40, |second| (0..5).map(|at| proxied(second, at)).collect(), |_, _| 0);
     assert_eq!(outcome.targets_us(), [0; 3]);
+}
+
+/// Connections pass taps 0 and 1 throughout, and tap 2 with each of them until these seconds.
+fn until(ends_s: [u64; 2]) -> impl Fn(u64) -> Vec<Talk> {
+    const ROUTES: [Routes; 3] = [[&[0, 1], &[1, 0]], [&[0, 2], &[2, 0]], [&[1, 2], &[2, 1]]];
+    move |second| {
+        let used = (0..3u16).filter(|&route| route == 0 || second < ends_s[usize::from(route) - 1]);
+        let of_route = |route: u16| {
+            let talks = short(ROUTES[usize::from(route)])(second).into_iter();
+            talks.map(move |(number, all)| (number + 10_000 * route, all))
+        };
+        used.flat_map(of_route).collect()
+    }
+}
+
+#[test]
+fn an_idle_route_neither_vouches_for_a_clock_nor_keeps_its_correction() {
+    let goes_wrong = only(1, |time_us| if time_us < 40_000_000 { 0 } else { -80_000 });
+    assert_eq!(run(80, until([80, 20]), goes_wrong).targets_us(), [0, -80_000, 0]);
+    let set_right = only(1, |time_us| if time_us < 40_000_000 { -80_000 } else { 0 });
+    assert_eq!(run(80, until([80, 20]), set_right).targets_us(), [0; 3]);
+    assert_eq!(run(700, until([20, 20]), only(2, |_| 80_000)).targets_us(), [0, 0, 80_000]);
+}
+
+#[test]
+fn one_client_among_many_makes_no_round_trip_null() {
+    let talks = |second| {
+        let lead_us = if second < 60 { 0 } else { 50_000 };
+        [short(SPLIT)(second), vec![talk(0, second, SPLIT, [8000 - lead_us, 8000 + lead_us])]].concat()
+    };
+    assert_eq!(run(120, talks, |_, _| 0).orders, <[_; 3]>::default());
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crosstap_clocks::{Clock, ClockOrder, Finding, KeySampler, Steering};
+use crosstap_clocks::{Clock, ClockOrder, Finding, KeyPast, KeySampler, Steering};
 use crosstap_packet::{Flags, FlowKey, Segment, Side, TapId};
 use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros};
 use rand::prelude::*;
@@ -10,7 +10,7 @@ use rand::prelude::*;
 pub const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 const MAX_SKEW: Micros = Micros::from_millis(250);
 
-/// One connection's port and its sightings in a second, on true clocks.
+/// One connection's number, which is also its client's, and its sightings in a second, on true clocks.
 pub type Talk = (u16, Vec<(TapId, Segment)>);
 
 /// The taps of each direction, from its sender on. They are 100 µs apart.
@@ -76,8 +76,13 @@ pub fn run(seconds: u64, talks: impl Fn(u64) -> Vec<Talk>, error_us: impl Fn(Tap
                     },
                 )
             };
-            let [client, server] = [([10, 0, 0, 1], port), ([10, 0, 0, 2], 80)].map(SocketAddr::from);
-            sampler.add(&FlowKey::of(client, server).unwrap().0, sightings.into_iter().map(stamp));
+            let [high, low] = port.to_be_bytes();
+            let [client, server] = [([10, 0, high, low], 1024), ([10, 1, 0, 0], 80)].map(SocketAddr::from);
+            let past = || match sightings.iter().any(|(_, own)| own.flags.any(Flags::SYN)) {
+                true => KeyPast::Nothing,
+                false => KeyPast::Established { client: Side::Low, next_seq: [0; 2] },
+            };
+            sampler.add(&FlowKey::of(client, server).unwrap().0, past, sightings.iter().copied().map(stamp));
         }
         steering.add(sampler.take_evidence(), &corrections);
         let clocks = corrections.map(|own| Clock { correction: own.target, ..Clock::default() });

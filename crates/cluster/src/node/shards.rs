@@ -324,7 +324,7 @@ mod tests {
                     &mut cx,
                     tap,
                     0,
-                    Data { step_start, settled: CaptureTime::ZERO, parts: vec![part] },
+                    Data { step_start, settled: CaptureTime::ZERO, is_steered: false, parts: vec![part] },
                 );
             }
             cx.now += HEARTBEAT;

@@ -267,6 +267,7 @@ impl ClusterState {
         }
         self.stopped.clear();
         self.owed.clear();
+        self.clock_orders = Arc::default();
         self.last_files = Default::default();
         Arc::make_mut(&mut self.published).reset_time();
         self.settings.reset_time();

@@ -195,8 +195,11 @@ fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
     let early = cluster.administer_now(Admin::ResetTime(vec![tap()]));
     assert!(matches!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused(_))));
 
+    let order = crosstap_clocks::ClockOrder { made: CaptureTime::from_secs(9000), ..Default::default() };
+    cluster.apply(&Command::Clocks(vec![ClockChange { tap: 0, replaces: CaptureTime::ZERO, order }]));
     cluster.administer_now(Admin::RetireTap("t".into()));
     cluster.administer_now(Admin::ResetTime(vec![tap()]));
+    assert!(cluster.clock_orders.is_empty(), "an order from the future would block all others");
     let tap = &cluster.taps[0];
     assert_eq!(
         (tap.retired, tap.from, tap.until, tap.given_up),

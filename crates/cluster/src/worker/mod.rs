@@ -6,6 +6,7 @@
 //! This file takes the node's jobs. `scheduling.rs` chooses each next task, and takes its result.
 
 mod awaited;
+mod clock_doubts;
 mod counters;
 mod coverage;
 mod cut;
@@ -81,6 +82,7 @@ pub struct Workers {
     /// Follows from `taps`.
     spans: CaptureSpans,
     lost_directions: LostDirections,
+    clock_doubts: clock_doubts::ClockDoubts,
     labels: Arc<Labels>,
     shards: BTreeMap<ShardId, LoadedShard>,
     tiers: Tiers,
@@ -123,6 +125,7 @@ impl Workers {
             taps: Arc::default(),
             spans: CaptureSpans::default(),
             lost_directions: LostDirections::default(),
+            clock_doubts: Default::default(),
             labels: Arc::default(),
             shards: BTreeMap::new(),
             tiers: cluster.tiers(),
@@ -168,6 +171,7 @@ impl Workers {
             Job::LoadShard(state) => self.loads.push_back(state),
             Job::Data { tap, incarnation, data } => {
                 let mut is_late = false;
+                self.clock_doubts.handle_data(tap, &data);
                 for part in data.parts {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
@@ -209,6 +213,7 @@ impl Workers {
         self.chores.retain(|chore| matches!(chore, Work::Free(_)));
         self.chores.push_back(Work::Free(std::mem::take(&mut self.shards).into_values().collect()));
         self.tables.clear();
+        self.clock_doubts = Default::default();
         self.lost_directions = LostDirections::default();
         (self.ready, self.stepping, self.loads) = Default::default();
         (self.minutes, self.gathered, self.cutting, self.delta_bytes) = Default::default();

@@ -245,7 +245,8 @@ impl Workers {
         self.emit(WorkerEvent::Loaded { shard: id, ack_states, dates });
     }
 
-    fn handle_tracked(&mut self, tracked: TrackingResult, took: Micros) {
+    fn handle_tracked(&mut self, mut tracked: TrackingResult, took: Micros) {
+        self.take_clock_evidence(&mut tracked);
         let delta_bytes = tracked.loan.tables.tracker.delta_bytes_estimate();
         let id = self.take_back(tracked.loan);
         self.delta_bytes += delta_bytes;

@@ -213,7 +213,6 @@ impl ShardTables {
         if !step.slices.is_empty() {
             self.tracker.clock_sampler.begin_step(step.sampled_keys);
             self.tracker.analyse(scratch, start..to, &bytes_of(&step.slices), out);
-            out.counters.clock_evidence.merge(self.tracker.clock_sampler.take_evidence());
         }
         let mut has_changed = to > from || step.was_owed;
         if let Some(end) = step.end {

@@ -66,7 +66,8 @@ fn cover_minute(worker: &mut Workers, minute: u64) {
     let part =
         |shard| Part { shard, covers: MINUTE, gaps: Default::default(), slice: Bytes::new(), packets: 0 };
     let parts = worker.shards.keys().copied().map(part).collect();
-    let data = Data { step_start: minute_start(minute), settled: CaptureTime::ZERO, parts };
+    let data =
+        Data { step_start: minute_start(minute), settled: CaptureTime::ZERO, is_steered: false, parts };
     worker.handle(Job::Data { tap: 0, incarnation: 1, data });
 }
 
@@ -91,7 +92,7 @@ fn send_syn(worker: &mut Workers, shard: ShardId) {
     worker.handle(Job::Data {
         tap: 0,
         incarnation: 1,
-        data: Data { step_start: CaptureTime::ZERO, settled: CaptureTime::ZERO, parts },
+        data: Data { step_start: CaptureTime::ZERO, settled: CaptureTime::ZERO, is_steered: false, parts },
     });
 }
 
@@ -109,7 +110,7 @@ fn a_shard_to_which_a_paying_tap_owes_nothing_goes_on_until_the_others_are_paid_
             let (shard, covers) = (ShardId(shard), at(to_s) - at(from_s));
             let parts =
                 vec![Part { shard, covers, gaps: Default::default(), slice: Bytes::new(), packets: 0 }];
-            let data = Data { step_start: at(from_s), settled: CaptureTime::ZERO, parts };
+            let data = Data { step_start: at(from_s), settled: CaptureTime::ZERO, is_steered: false, parts };
             worker.handle(Job::Data { tap: 0, incarnation: 1, data });
         }
         worker.handle(Job::Leaves([leave].into()));
@@ -309,7 +310,7 @@ fn is_partial_by_a_late_gap(told_s: u64) -> bool {
             slice: Bytes::new(),
             packets: 0,
         }];
-        let data = Data { step_start: at(from_s), settled: CaptureTime::ZERO, parts };
+        let data = Data { step_start: at(from_s), settled: CaptureTime::ZERO, is_steered: false, parts };
         worker.handle(Job::Data { tap: 0, incarnation: 1, data });
         while worker.work() {}
     }
@@ -352,7 +353,7 @@ fn send_syns(worker: &mut Workers, step: u64, packets: u32) {
     worker.handle(Job::Data {
         tap: 0,
         incarnation: 1,
-        data: Data { step_start, settled: CaptureTime::ZERO, parts },
+        data: Data { step_start, settled: CaptureTime::ZERO, is_steered: false, parts },
     });
 }
 

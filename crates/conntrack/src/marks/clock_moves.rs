@@ -32,12 +32,12 @@ impl ClockMoves {
         let (kind, known) = ((tap, clock_move.is_disorder()), Known { tap, from, clock_move });
         if !self.0.contains(&known) {
             self.0.push(known);
-            self.0.sort_by_key(|own| own.clock_move.span.start);
+            self.0.sort_by_key(|own| own.clock_move.span.end);
             self.forget(kind, time);
         }
     }
 
-    /// Every open connection that has met a past move has met all later ones.
+    /// Every open connection that has met a past move has met all that ended later.
     fn forget(&mut self, kind: (TapId, bool), time: &Timeline) {
         let past = time.silent_before(time.horizon());
         let is_past = |own: &Known| {

@@ -1,6 +1,5 @@
 //! Works through a batch's keys, and fetches each one's memory while the keys before it are analysed.
 
-use crosstap_clocks::KeySampler;
 use crosstap_packet::batch::{BatchKey, RunSource, SegmentBatch};
 use crosstap_packet::{Flags, FlowKey};
 use crosstap_slice::{PlainRun, RunReader, StepReader};
@@ -95,7 +94,7 @@ impl Tracker {
             }
             let Some(Queued { look_up, at, .. }) = at_stage(4) else { continue };
             if self.clock_sampler.wants(look_up.hash) {
-                self.sample_key(batch, at as usize);
+                self.sample_key(batch, at as usize, look_up.hash);
             }
             match batch.packets(at as usize) {
                 (FlowKey::V4(key), packets) => {
@@ -114,13 +113,6 @@ impl Tracker {
             }
         }
         self.enforce_budget(out);
-    }
-
-    #[cold]
-    fn sample_key(&mut self, batch: &SegmentBatch, at: usize) {
-        if let Some(packets) = batch.shared_packets(at, KeySampler::MOST_PACKETS) {
-            self.clock_sampler.add(&batch.keys()[at].key, packets);
-        }
     }
 
     /// Asks the index about each key. A single SYN on a new key is taken at once, since it has nothing to wait for.

@@ -67,7 +67,7 @@ impl<const N: usize> ConnectionStore<N> {
     }
 
     #[inline(never)]
-    fn knows(&self, key: &[u8; N], hash: u64) -> bool {
+    pub fn knows(&self, key: &[u8; N], hash: u64) -> bool {
         let mut is_known = self.brief.holds(key, hash);
         self.find(key, hash, |_| is_known = true);
         is_known

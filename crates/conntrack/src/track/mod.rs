@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 mod brief;
+mod clock_samples;
 mod closing;
 mod eviction;
 mod expiry;

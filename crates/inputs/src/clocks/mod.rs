@@ -14,8 +14,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
-use crosstap_clocks::far::{self, Comparison, compare};
+use crosstap_clocks::far::{self, Comparison, Comparisons, compare};
 use crosstap_clocks::moves::{Delays, LEAST_SPAN};
+use crosstap_clocks::nats::Translations;
 use crosstap_clocks::sieve::{HashRole, HashSighting};
 use crosstap_clocks::{Bounds, Clock, Course, Offset, Precedence, for_each_match};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
@@ -38,9 +39,10 @@ const PLAUSIBLE: CaptureTime = CaptureTime::from_secs(946_684_800);
 /// A step this long can part a connection's sightings by more than the idle timeout.
 const LONG_STEP: Micros = Micros::from_secs(10);
 
-/// Sets the offset of each tap that needs one, and returns what `reader` made of each.
+/// Sets the offset of each tap that needs one, and returns what `reader` made of each. A NAT lies between each two of `nat_pairs`.
 pub fn align<R: PrescanReader>(
     taps: &mut [CapturedTap],
+    nat_pairs: &[[usize; 2]],
     tolerance: SignedMicros,
     memory_bytes: u64,
     reader: &R,
@@ -71,7 +73,10 @@ pub fn align<R: PrescanReader>(
     let delays =
         widest.iter().all(|sample| sample.is_whole).then(|| moves::follow(taps, widest, &precedences));
     let copies_move = delays.as_ref().is_some_and(Delays::have_moving_copies);
-    let mut conflicts = correct(taps, &ties, precedences, copies_move, tolerance);
+    let mut across = Translations::of(widest, nat_pairs, tolerance);
+    across.comparisons.extend(&ties.comparisons);
+    across.precedences.extend(precedences);
+    let mut conflicts = correct(taps, &across.comparisons, across.precedences, copies_move, tolerance);
     for at in 0..taps.len() {
         taps[at].step_finder =
             StepFinder::new(&taps[at], &samples[at], ties.neighbours(at).map(|peer| &taps[peer]), tolerance);
@@ -104,7 +109,7 @@ pub fn align<R: PrescanReader>(
 /// no offsets reconcile.
 fn correct(
     taps: &mut [CapturedTap],
-    ties: &Ties,
+    comparisons: &Comparisons,
     mut precedences: Vec<Precedence>,
     copies_move: bool,
     tolerance: SignedMicros,
@@ -113,7 +118,7 @@ fn correct(
         is_unset: tap.first_stamp.is_none_or(|first| first < PLAUSIBLE),
         ..Clock::default()
     }));
-    let far_bounds = far::bounds(taps.len(), &ties.comparisons, tolerance);
+    let far_bounds = far::bounds(taps.len(), comparisons, tolerance);
     let far = far_bounds.solve(&clocks);
 
     precedences.retain_mut(|own| {
@@ -140,7 +145,7 @@ fn correct(
         }
     }
     let corrections = Vec::from_iter(taps.iter().map(|tap| tap.clock_offset));
-    far::conflicts(&ties.comparisons, &corrections, tolerance).collect()
+    far::conflicts(comparisons, &corrections, tolerance).collect()
 }
 
 fn share_a_long_time(taps: &[CapturedTap], ties: &Ties) -> bool {

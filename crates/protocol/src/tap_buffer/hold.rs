@@ -28,6 +28,8 @@ pub(super) struct Hold {
     lacks_until: CaptureTime,
     /// Until then the two agents have given packets different times. That passes once they have seen the same delays.
     pub differs_until: CaptureTime,
+    /// Until then its correction has changed, and may not have been the predecessor's.
+    slews_until: CaptureTime,
     /// The most that any node has said.
     committed: CaptureTime,
     /// For each connected node that has answered, whether it counts on the predecessor.
@@ -45,6 +47,7 @@ impl Hold {
             captured: CaptureTime::ZERO,
             lacks_until: CaptureTime::ZERO,
             differs_until: CaptureTime::ZERO,
+            slews_until: CaptureTime::ZERO,
             committed: CaptureTime::ZERO,
             answers: BTreeMap::new(),
             first_answer_at: SteadyTime::ZERO,
@@ -66,6 +69,10 @@ impl Hold {
     /// The buffer lacks packets from before `until`.
     pub fn handle_lack(&mut self, until: CaptureTime) {
         self.lacks_until = self.lacks_until.max(until);
+    }
+
+    pub fn handle_slew(&mut self, until: CaptureTime) {
+        self.slews_until = until;
     }
 
     /// The batches so far were on a wrong clock, and are gone.
@@ -110,9 +117,13 @@ impl Hold {
         self.answers.values().any(|&is_running| is_running)
     }
 
-    /// Whether the predecessor stamps its frames by another host's clock.
+    /// Whether the predecessor stamps its frames by another host's clock, or may have corrected them otherwise.
     pub fn has_other_clock(&self) -> bool {
-        self.has_other_clock
+        self.has_other_clock || !self.has_passed_slew()
+    }
+
+    fn has_passed_slew(&self) -> bool {
+        self.slews_until <= self.committed.max(self.began.unwrap_or_default())
     }
 
     /// Whether there is nothing left to wait for. `nodes` is how many the agent knows.
@@ -124,6 +135,6 @@ impl Hold {
         // The first node to answer may be the only one that has lost the predecessor.
         let has_heard_enough = 2 * self.answers.len() > nodes || now >= self.first_answer_at + NEW_LINK;
         let is_vacant = has_heard_enough && !self.has_running_predecessor();
-        !self.answers.is_empty() && (is_covered || has_waited || is_vacant)
+        !self.answers.is_empty() && ((is_covered || has_waited) && self.has_passed_slew() || is_vacant)
     }
 }

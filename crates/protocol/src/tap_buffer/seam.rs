@@ -54,7 +54,7 @@ impl Seam {
         self.positions.extend(lines);
     }
 
-    /// The end of the latest batch in which both agents had movable packets, but not the same.
+    /// The end of the latest batch in which both agents had movable packets, but not the same, or other corrections.
     pub fn moved_until(&self) -> CaptureTime {
         self.moved_until
     }
@@ -66,9 +66,9 @@ impl Seam {
             let (end, other) = next.remove_entry();
             self.unchecked.remove(&end);
             // A quiet step may be part of a longer batch.
-            let own = self.own.get(&end).copied().unwrap_or(Tally { end, packets: 0, digest: 0 });
+            let own = self.own.get(&end).copied().unwrap_or(Tally { packets: 0, digest: 0, ..other });
             if own != other {
-                if own.digest != 0 && other.digest != 0 {
+                if (own.digest != 0 && other.digest != 0) || own.taken != other.taken {
                     self.moved_until = self.moved_until.max(end);
                 }
                 return Some(end);

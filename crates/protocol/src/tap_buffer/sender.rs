@@ -114,7 +114,7 @@ impl Sender {
             }
         }
         let parts = self.next_parts(queues, precedence, step_start, until, turn.unwrap_or(self.standing));
-        let data = Data { step_start, settled, parts };
+        let data = Data { step_start, settled, is_steered: false, parts };
         match turn {
             Some(turn) => self.turn = Some(turn.after(&data)).filter(|rest| !rest.is_over()),
             None => self.standing = self.standing.after(&data),

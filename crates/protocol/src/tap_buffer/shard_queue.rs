@@ -33,7 +33,7 @@ pub(super) struct ShardQueue {
     pub unread: Spans,
     /// See [`Gaps::tunnels`].
     pub tunnels: Spans,
-    /// See [`Gaps::clock_moves`]. Each goes with the part that covers its time.
+    /// See [`Gaps::clock_moves`]. Each goes with every part that reaches its start, up to the one that covers the time beside it.
     pub clock_moves: Vec<(CaptureTime, ClockMove)>,
     /// The node that owns the shard, while it is connected.
     pub route: Option<usize>,
@@ -298,8 +298,8 @@ impl ShardQueue {
                 clock_moves: self
                     .clock_moves
                     .iter()
-                    .filter(|own| (self.sent..to).contains(&own.0))
-                    .cloned()
+                    .filter(|(until, own)| self.sent <= *until && own.span.start < to)
+                    .map(|(_, own)| (own.span.start, own.clone()))
                     .collect(),
                 lost_directions: lost_directions.filter(|lost| lost.span.start < to).cloned().collect(),
                 is_withheld: self.is_paused(),

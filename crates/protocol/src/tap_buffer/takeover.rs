@@ -54,7 +54,9 @@ impl TapBuffer {
 
     /// Whether it is time to call [`take_over`](Self::take_over).
     pub fn may_take_over(&self, now: SteadyTime) -> bool {
-        self.is_holding && self.hold.as_ref().is_some_and(|hold| hold.is_over(self.roster.called(), now))
+        self.is_holding
+            && self.clock.unmet().is_none()
+            && self.hold.as_ref().is_some_and(|hold| hold.is_over(self.roster.called(), now))
     }
 
     /// Asks every node to register the feed, which ends the predecessor.
@@ -82,7 +84,8 @@ impl TapBuffer {
 
     /// Call it before the batch's slices are queued.
     pub(super) fn note_for_takeover(&mut self, batch: &Batch) {
-        let tally = Tally { end: batch.to, packets: batch.packets(), digest: batch.movable.digest };
+        let taken = self.clock.taken().taken_at(batch.to);
+        let tally = Tally { end: batch.to, packets: batch.packets(), digest: batch.movable.digest, taken };
         self.tallies.extend(self.hello.live.then_some(tally));
         self.tallies.drain(..self.tallies.len().saturating_sub(Tally::MOST_KEPT));
         self.seam.iter_mut().for_each(|seam| seam.add_own(tally, batch.movable.reach.clone()));

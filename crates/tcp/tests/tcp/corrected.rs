@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crosstap_clocks::{Bounds, Clock, KeySampler};
+use crosstap_clocks::{Bounds, Clock, KeyPast, KeySampler};
 use crosstap_packet::{FlowKey, Side, TapId};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -17,10 +17,10 @@ const TAPS: usize = 5;
 fn corrections_ms(connections: &[Vec<Sighting>]) -> Vec<f64> {
     let mut sampler = KeySampler::default();
     sampler.begin_step(connections.len() as u32);
-    for (sightings, port) in connections.iter().zip(1..) {
-        let ends = [([10, 0, 0, 1], port), ([10, 0, 0, 2], 80)].map(SocketAddr::from);
+    for (sightings, host) in connections.iter().zip(1..) {
+        let ends = [([10, 0, 0, host], 1024), ([10, 0, 1, 2], 80)].map(SocketAddr::from);
         let packets = sightings.iter().map(|own| (own.tap, own.segment));
-        sampler.add(&FlowKey::of(ends[0], ends[1]).unwrap().0, packets);
+        sampler.add(&FlowKey::of(ends[0], ends[1]).unwrap().0, || KeyPast::Nothing, packets);
     }
     let corrections = Bounds::of(TAPS, sampler.take_evidence().precedences).solve(&[Clock::default(); TAPS]);
     corrections.iter().map(|own| own.as_secs_f64() * 1e3).collect()

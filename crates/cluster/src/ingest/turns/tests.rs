@@ -48,7 +48,7 @@ fn awaited(slices: u64) -> Awaited {
 
 fn data((step_start, shard): Place, slice: Bytes) -> Data {
     let part = Part { shard, covers: SECOND, gaps: Default::default(), slice, packets: 1 };
-    Data { step_start, settled: CaptureTime::ZERO, parts: vec![part] }
+    Data { step_start, settled: CaptureTime::ZERO, is_steered: false, parts: vec![part] }
 }
 
 impl Tap {

@@ -8,7 +8,7 @@ use crate::messages::{Predecessor, Tally};
 const HOST: u64 = 7;
 
 /// It has captured the seconds from 10 to 14, and is connected to both nodes.
-fn successor() -> TapBuffer {
+pub(super) fn successor() -> TapBuffer {
     let mut buffer = tap(true);
     buffer.hold(HOST);
     (10..14).for_each(|second| push(&mut buffer, second));
@@ -17,17 +17,21 @@ fn successor() -> TapBuffer {
     buffer
 }
 
-fn running(committed_s: u64) -> Predecessor {
+pub(super) fn tally(end_s: u64, packets: u64, digest: u64) -> Tally {
+    Tally { end: at(end_s), packets, digest, taken: Default::default() }
+}
+
+pub(super) fn running(committed_s: u64) -> Predecessor {
     Predecessor { is_running: true, host: Some(HOST), committed: at(committed_s) }
 }
 
-fn may_take_over_after(buffer: &mut TapBuffer, node: usize, answer: Predecessor) -> bool {
+pub(super) fn may_take_over_after(buffer: &mut TapBuffer, node: usize, answer: Predecessor) -> bool {
     buffer.hear(node, ToTap::Predecessor(answer));
     buffer.may_take_over(SteadyTime::ZERO)
 }
 
 /// The shard has committed so far. Returns the seconds that it is then sent as gaps.
-fn take_over(buffer: &mut TapBuffer, welcome: ToTap, committed_s: u64) -> Vec<u64> {
+pub(super) fn take_over(buffer: &mut TapBuffer, welcome: ToTap, committed_s: u64) -> Vec<u64> {
     buffer.take_over();
     buffer.hear(0, welcome);
     buffer.hear(0, ack(1, committed_s, Spans::before(at(committed_s))));
@@ -114,11 +118,7 @@ fn a_takeover_from_another_hosts_clock_is_a_gap() {
 #[test]
 fn a_batch_in_which_the_predecessor_had_other_packets_ends_in_a_gap() {
     let buffer = &mut successor();
-    let tallies = [(12, 1), (13, 2), (14, 1), (15, 0)].map(|(end_s, packets)| Tally {
-        end: at(end_s),
-        packets,
-        digest: 0,
-    });
+    let tallies = [(12, 1), (13, 2), (14, 1), (15, 0)].map(|(end_s, packets)| tally(end_s, packets, 0));
     buffer.hear(0, ToTap::Tallies(tallies.into()));
     assert_eq!(take_over(buffer, welcome(true), 12), [13]);
     (14..20).for_each(|second| push(buffer, second));
@@ -193,7 +193,7 @@ fn a_takeover_without_the_predecessors_tallies_is_a_gap_if_a_packet_may_have_cro
     };
     assert_eq!([[Some(15), None], [None, Some(15)]].map(|near_s| gaps(near_s, Vec::new())), [[15]; 2]);
     assert_eq!([[None; 2], [Some(14), Some(16)]].map(|near_s| gaps(near_s, Vec::new())), [[0; 0]; 2]);
-    assert_eq!(gaps([Some(15); 2], vec![Tally { end: at(15), packets: 1, digest: 14 }]), [0; 0]);
+    assert_eq!(gaps([Some(15); 2], vec![tally(15, 1, 14)]), [0; 0]);
 }
 
 #[test]
@@ -201,8 +201,7 @@ fn as_many_packets_but_others_put_a_takeover_off_and_are_a_gap_if_it_cannot_wait
     for (committed_s, gaps) in [(15, &[15][..]), (16, &[])] {
         let buffer = &mut successor();
         (14..18).for_each(|second| push_movable(buffer, second, Some(second)));
-        let tallies =
-            [(15, 99), (16, 15)].map(|(end_s, digest)| Tally { end: at(end_s), packets: 1, digest });
+        let tallies = [(15, 99), (16, 15)].map(|(end_s, digest)| tally(end_s, 1, digest));
         buffer.hear(0, ToTap::Tallies(tallies.into()));
         assert_eq!(may_take_over_after(buffer, 0, running(committed_s)), gaps.is_empty());
         assert_eq!(take_over(buffer, welcome(true), committed_s), gaps);
@@ -213,7 +212,7 @@ fn as_many_packets_but_others_put_a_takeover_off_and_are_a_gap_if_it_cannot_wait
 fn after_a_difference_a_successor_waits_until_it_has_a_later_batch_to_compare() {
     let buffer = &mut successor();
     push_movable(buffer, 14, None);
-    let tallies = [(15, 99), (16, 15)].map(|(end_s, digest)| Tally { end: at(end_s), packets: 1, digest });
+    let tallies = [(15, 99), (16, 15)].map(|(end_s, digest)| tally(end_s, 1, digest));
     buffer.hear(0, ToTap::Tallies(tallies.into()));
     assert!(!may_take_over_after(buffer, 0, running(16)));
     push_movable(buffer, 15, None);

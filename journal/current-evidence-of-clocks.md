@@ -1,0 +1,31 @@
+# Current evidence of clocks
+
+## Problem
+Testers, which are models, had 0.9.0 move true clocks by 37 to 215 ms: with [an outage](bugs/outage-moves-a-true-clock.md), [an idle route](bugs/idle-route-moves-true-clocks.md) and
+[forty packets](bugs/stranger-moves-a-true-clock.md). A right correction [was forgotten](bugs/correction-forgotten-in-an-outage.md), and a move [came too late](bugs/clock-moves-in-a-backlog.md) for a backlog.
+
+## Options
+Only those in bold were built. The others were rejected by reading the scripts' traffic.
+
+| Question | Option | Result |
+|---|---|---|
+| What was sent before this step? | The sampler remembers its keys | A failover forgets them, and so does each change of its threshold |
+| | **The tracker says it** | It has the handshake and both sides' highest numbers already |
+| What is a client's network? | An IPv4 /24 | Subscribers that are numbered in order give one in 25 s at 10 connections a second, so a correction would take four minutes |
+| | **An IPv4 address, or an IPv6 /48** | It is what one subscriber can have. Files still count connections, since a lab has one client |
+| When is a route idle? | After a shorter time | The route had been idle for 20 s when the clock moved. Any limit below that starves quiet routes |
+| | **When it has shown nothing since the accusation began** | No limit is needed. An accuser waits as long again for ways that have begun to speak |
+| What does an old word say after a correction? | The same of the uncorrected clocks | An idle route then accuses the clock that was just corrected |
+| | **Nothing after a large change. After a small one it must be early either way** | A correction changes only when a way accuses, so an idle route undoes none |
+| Who may show a drift? | Always ten clients | Three long connections that are all the traffic would have wrong round trips |
+| | **Ten, or most of the tap's** | One stranger among others makes nothing null |
+| A backlog outruns the leader | Shards wait for its review | A round takes seconds, so an outage would be worked off at two to four times real time |
+| | Each record judges by its own negative side | It misses connections whose sides are longer than the step |
+| | **Each node doubts by its own evidence** | It needs no message. It also covers evidence that no correction fits |
+| An agent starts without nodes | Each batch carries its correction, and the shard compares | Round trips would be null, but durations wrong, and the store would need a new version |
+| | **It keeps the correction in a file, and tells the shards if that was not the ordered one** | The sound case keeps its whole answer. Tallies carry the correction, for a takeover |
+
+## What is left
+- A node sees only its shards' samples. Among many nodes, it may lack ten clients of a way before a quick backlog's records have left.
+- Whoever has ten addresses and both ends can forge a way that has little other traffic.
+- Live taps compare no clocks across a NAT.
