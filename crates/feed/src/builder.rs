@@ -451,12 +451,13 @@ impl<C: Cutter> FeedBuilder<C> {
     #[inline(never)]
     fn release(&mut self, due: Due) {
         let mut order = std::mem::take(&mut self.mirror_order);
-        order.release(due, |&HeldPacket { ref packet, time, lost_since, slack, .. }| {
+        let steps = order.release(due, |&HeldPacket { ref packet, time, lost_since, slack, .. }| {
             if let Some(since) = lost_since {
                 self.lose_frames(since, time);
             }
             packet.iter().for_each(|packet| self.accept(packet, time, slack));
         });
+        steps.into_iter().for_each(|step| self.lose_frames(step.start, step.end));
         self.mirror_order = order;
     }
 

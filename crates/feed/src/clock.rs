@@ -72,6 +72,11 @@ impl ClockMap {
         self.skew
     }
 
+    /// Whether the cluster has found the stamps to be off by all that it may correct, and so probably by more.
+    pub fn is_beyond_correction(&self) -> bool {
+        !self.correction.target.is_zero() && self.correction.target.unsigned_abs() >= self.max_skew
+    }
+
     /// How far the capture has come, by a clock that is trusted.
     pub(crate) fn reached(&self) -> CaptureTime {
         self.reached

@@ -18,6 +18,7 @@ mod lost_parts;
 mod mirror_order;
 mod overlay;
 mod pipe;
+mod plateau;
 mod round;
 mod sides;
 mod sources;

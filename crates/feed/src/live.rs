@@ -92,7 +92,7 @@ impl LiveFeed {
     }
 
     pub fn handle_clocks(&mut self, clocks: ClockReading) {
-        if self.clock.handle_clocks(clocks) {
+        if self.clock.handle_clocks(clocks) || self.clock.is_beyond_correction() {
             self.lose_open_step(CaptureTime::MAX);
         }
         if self.clock.skew().is_some() {
@@ -106,6 +106,7 @@ impl LiveFeed {
         if self.clock.follow_order(buffer) {
             self.handle_round(Round::losing(Loss::Before(CaptureTime::MAX)));
         }
+        self.feed.mirror_order.correction = self.clock.correction;
         if buffer.expected.poll_forget() {
             self.feed.forget_dark_sources(self.clock.reached());
         }

@@ -6,12 +6,14 @@
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::ops::Range;
 
+use crosstap_clocks::Correction;
 use crosstap_packet::{Erspan, MirrorSession, Parsed, prefetch_bytes};
 use crosstap_slice::Slack;
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros};
 
-use super::switch_clock::{FrameTimes, SwitchClock};
+use super::switch_clock::{FrameTimes, Leap, SwitchClock};
 
 /// How long a frame waits at least. One that was delayed by more cannot be put back.
 const HOLD: Micros = Micros::from_millis(500);
@@ -37,12 +39,21 @@ pub(super) struct HeldPacket {
     /// By how much another agent may give it another time.
     pub slack: Slack,
     arrival: CaptureTime,
+    /// What a correction has taken off its stamp, if it has ticks.
+    taken: SignedMicros,
     /// Counts arrivals, to order the frames of one microsecond.
     turn: u64,
     /// Its sequence number, unwrapped.
     number: i64,
     ticks: Option<u32>,
     is_restamped: bool,
+}
+
+impl HeldPacket {
+    #[inline(always)]
+    fn reading(&self) -> Option<FrameTimes> {
+        Some(FrameTimes { arrival: self.arrival.saturating_add_signed(self.taken), ticks: self.ticks? })
+    }
 }
 
 /// The frames that are to leave.
@@ -54,6 +65,8 @@ pub(super) enum Due {
 
 #[derive(Default)]
 pub(super) struct MirrorOrder {
+    /// What has been taken off the stamps of the frames that it is given.
+    pub correction: Correction,
     sessions: BTreeMap<MirrorSession, Vec<Counter>>,
     /// The frames of no session.
     others: Counter,
@@ -93,6 +106,7 @@ impl MirrorOrder {
             time,
             lost_since: is_lost.then_some(time),
             arrival: time,
+            taken: ticks.map_or(SignedMicros::ZERO, |_| self.correction.taken_at(time)),
             turn: self.turns,
             number: 0,
             ticks,
@@ -138,14 +152,14 @@ impl MirrorOrder {
         }
     }
 
-    /// Gives them to `each` in time order.
-    pub fn release(&mut self, due: Due, mut each: impl FnMut(&HeldPacket)) {
+    /// Gives them to `each` in time order. Returns the spans in which a switch's clock may have stepped.
+    pub fn release(&mut self, due: Due, mut each: impl FnMut(&HeldPacket)) -> Vec<Range<CaptureTime>> {
         let (before, now) = match due {
             Due::All => (CaptureTime::MAX, CaptureTime::ZERO),
             Due::Before { time, now } => (time, now),
         };
         let mut counters = Vec::from_iter(self.sessions.values_mut().flatten().chain([&mut self.others]));
-        counters.iter_mut().for_each(|counter| counter.set_times());
+        let steps = Vec::from_iter(counters.iter_mut().filter_map(|counter| counter.set_times()));
         let firsts =
             counters.iter().zip(0..).filter_map(|(counter, at)| Some(Reverse((counter.first(before)?, at))));
         let mut firsts = BinaryHeap::<Reverse<(_, usize)>>::from_iter(firsts);
@@ -167,6 +181,7 @@ impl MirrorOrder {
         }
         self.released = self.released.max(Some(before)).filter(|_| !matches!(due, Due::All));
         self.half_full = now;
+        steps
     }
 }
 
@@ -180,6 +195,7 @@ struct Counter {
     last: CaptureTime,
     /// A frame that waits may have a switch's timestamp, or have come out of turn. Otherwise each keeps its own time.
     needs_times: bool,
+    has_released: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -227,8 +243,7 @@ impl Counter {
     #[inline(always)]
     fn insert(&mut self, erspan: Erspan, mut frame: HeldPacket) {
         self.last = frame.arrival;
-        if let Some((ticks, granularity)) = erspan.stamp {
-            let reading = FrameTimes { arrival: frame.arrival, ticks };
+        if let Some(((_, granularity), reading)) = erspan.stamp.zip(frame.reading()) {
             self.clock.take_if(|clock| clock.granularity != granularity);
             self.clock.get_or_insert_with(|| SwitchClock::new(granularity, reading)).compare(reading);
         }
@@ -253,13 +268,13 @@ impl Counter {
         prefetch_later(self.held.push_back_mut(frame));
     }
 
-    /// Gives each frame its time by all that has arrived so far, and leaves them in time order.
-    fn set_times(&mut self) {
+    /// Gives each frame its time by all that has arrived so far, and leaves them in time order. Returns a span across which
+    /// times cannot be compared.
+    fn set_times(&mut self) -> Option<Range<CaptureTime>> {
         if !self.needs_times {
-            return;
+            return None;
         }
-        let reading = |frame: &HeldPacket| Some(FrameTimes { arrival: frame.arrival, ticks: frame.ticks? });
-        let readings = self.held.iter().filter_map(reading);
+        let readings = self.held.iter().filter_map(HeldPacket::reading);
         let delays = self.clock.as_mut().and_then(|clock| clock.calibrate(readings, HOLD));
         let precision = delays.as_ref().map_or(Micros::ZERO, |delays| delays.precision());
         let is_numbered = self.numbers.is_some_and(|numbers| numbers.has_moved);
@@ -267,7 +282,7 @@ impl Counter {
         for frame in self.held.iter_mut().rev() {
             let delay = delays
                 .as_ref()
-                .zip(reading(frame))
+                .zip(frame.reading())
                 .map_or(Micros::ZERO, |(delays, reading)| delays.of(reading));
             frame.is_restamped = delay > HOLD;
             frame.time = frame.arrival.saturating_sub(if frame.is_restamped { Micros::ZERO } else { delay });
@@ -282,6 +297,15 @@ impl Counter {
             self.held.make_contiguous().sort_by_key(|frame| (frame.time, frame.turn));
         }
         self.needs_times = self.held.iter().any(|frame| frame.ticks.is_some() || frame.time != frame.arrival);
+        // Until a frame has left, the fastest is still being looked for.
+        let leap = self.clock.as_mut()?.leap.take().filter(|_| self.has_released)?;
+        let first = self.held.front()?;
+        Some(match leap {
+            Leap::Down => first.time..self.last,
+            Leap::Up { by, arrival } => {
+                arrival.saturating_add_signed(-first.taken).saturating_sub(by)..self.last
+            }
+        })
     }
 
     /// The time and turn of its first frame, if that is from `before` a time.
@@ -305,6 +329,7 @@ impl Counter {
             packet.row.mark_restamped();
         }
         each(frame);
+        self.has_released = true;
         self.held.pop_front();
     }
 }

@@ -2,9 +2,15 @@
 //!
 //! The switch's clock has its own origin and wraps, so it gives no times, only delays: by how much a frame took longer
 //! than the fastest recent one. The tap's clock, less that delay, is the frame's time.
+//!
+//! If the least delay leaps and stays there, either a clock has stepped or the mirror has taken another path. The headers
+//! seldom tell which, so no round trip across that moment is known.
 
 use crosstap_packet::Granularity;
-use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros};
+use crosstap_protocol::clock::CLOCK_JUMP;
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SignedMicros};
+
+use crate::plateau::Plateau;
 
 /// The two clocks' rates are compared over at least this long, so that usual delays do not matter.
 const COMPARED: Micros = Micros::from_millis(50);
@@ -16,10 +22,12 @@ const FRESH: SignedMicros = SECOND.signed();
 /// The tap's clock is rounded to microseconds, at both ends of a span.
 const ROUNDING_NS: i64 = 2000;
 const SECOND_NS: i64 = 1_000_000_000;
+const JUMP_NS: i64 = 1000 * CLOCK_JUMP.signed().as_micros();
 
 /// One frame by both clocks.
 #[derive(Clone, Copy)]
 pub(super) struct FrameTimes {
+    /// By the capture's own stamp, since a correction that changes would pass for delay.
     pub arrival: CaptureTime,
     pub ticks: u32,
 }
@@ -38,6 +46,20 @@ pub(super) struct SwitchClock {
     fastest: Option<FrameTimes>,
     /// Until a frame is late by a whole tick, the tap's clock is as good, and may be finer.
     has_shown_delay: bool,
+    /// The latest frame that has been looked at for a rise.
+    latest: FrameTimes,
+    /// The frame at which the delay leapt, and the delays since, while none has been small again.
+    rise: Option<(FrameTimes, Plateau)>,
+    /// The least delay has leapt. The caller takes it.
+    pub leap: Option<Leap>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Leap {
+    /// Among the frames that are waiting.
+    Down,
+    /// By this much, at a frame that arrived then.
+    Up { by: Micros, arrival: CaptureTime },
 }
 
 impl SwitchClock {
@@ -57,6 +79,9 @@ impl SwitchClock {
             score: 1,
             fastest: None,
             has_shown_delay: false,
+            latest: first,
+            rise: None,
+            leap: None,
         }
     }
 
@@ -94,20 +119,82 @@ impl SwitchClock {
                 .clone()
                 .any(|reading| self.delay_ns(tick_ns, *fastest, reading) <= 1000 * most.signed().as_micros())
         };
-        let faster =
-            |fastest, reading| if self.delay_ns(tick_ns, fastest, reading) <= 0 { reading } else { fastest };
-        let fastest = readings.clone().fold(self.fastest.filter(is_near).unwrap_or(first), faster);
+        let earlier = self.fastest.filter(is_near);
+        let mut fastest = self.fastest_of(tick_ns, earlier.unwrap_or(first), readings.clone());
+        // Beyond `most` no delay is taken off, so such a leap moves no frame.
+        let leaps_ns = JUMP_NS + 1..=1000 * most.signed().as_micros();
+        if earlier.is_some_and(|earlier| leaps_ns.contains(&self.gain_ns(tick_ns, earlier, fastest))) {
+            (self.leap, self.rise) = (Some(Leap::Down), None);
+        } else if earlier.is_none() {
+            self.rise = None;
+        }
+        if let Some(leap) = self.find_rise(tick_ns, fastest, readings.clone()) {
+            (self.leap, self.rise) = (Some(leap), None);
+            fastest = self.fastest_of(tick_ns, first, readings.clone());
+        }
         self.fastest = Some(fastest);
         let is_late = |reading| self.delay_ns(tick_ns, fastest, reading) >= tick_ns.max(ROUNDING_NS);
         self.has_shown_delay = self.has_shown_delay || readings.clone().any(is_late);
         self.has_shown_delay.then_some(CalibratedClock { clock: self, tick_ns, fastest })
     }
 
+    fn fastest_of(
+        &self,
+        tick_ns: i64,
+        first: FrameTimes,
+        readings: impl Iterator<Item = FrameTimes>,
+    ) -> FrameTimes {
+        let faster =
+            |fastest, reading| if self.delay_ns(tick_ns, fastest, reading) <= 0 { reading } else { fastest };
+        readings.fold(first, faster)
+    }
+
+    /// Looks at the frames that are new. A queue builds up frame by frame, or varies, or drains within seconds.
+    fn find_rise(
+        &mut self,
+        tick_ns: i64,
+        fastest: FrameTimes,
+        readings: impl Iterator<Item = FrameTimes>,
+    ) -> Option<Leap> {
+        let seen = self.latest.arrival;
+        let mut found = None;
+        for reading in readings.filter(|reading| reading.arrival > seen) {
+            let previous = std::mem::replace(&mut self.latest, reading);
+            let delay_ns = self.delay_ns(tick_ns, fastest, reading);
+            if delay_ns <= JUMP_NS {
+                (self.rise, found) = (None, None);
+                continue;
+            }
+            if self.rise.is_none() && self.delay_ns(tick_ns, previous, reading) > JUMP_NS {
+                self.rise = Some((reading, Plateau::new(2, MILLISECOND)));
+            }
+            if let Some((began, delays)) = &mut self.rise
+                && let Some(level) = delays.add(SignedMicros::from_micros(delay_ns / 1000), reading.arrival)
+            {
+                found = Some(Leap::Up { by: level.positive_part(), arrival: began.arrival });
+            }
+        }
+        found
+    }
+
+    /// By how much a frame has taken longer than the fastest at least.
     fn delay_ns(&self, tick_ns: i64, fastest: FrameTimes, reading: FrameTimes) -> i64 {
-        let (span_ns, ticks) = self.between(fastest, reading);
+        let (excess_ns, drift_ns) = self.excess_ns(tick_ns, fastest, reading);
+        excess_ns - drift_ns
+    }
+
+    /// By how much it has been faster at least.
+    fn gain_ns(&self, tick_ns: i64, fastest: FrameTimes, reading: FrameTimes) -> i64 {
+        let (excess_ns, drift_ns) = self.excess_ns(tick_ns, fastest, reading);
+        -excess_ns - drift_ns
+    }
+
+    /// How much more time the tap's clock shows between two frames than the switch's, and how much drift could explain.
+    fn excess_ns(&self, tick_ns: i64, from: FrameTimes, to: FrameTimes) -> (i64, i64) {
+        let (span_ns, ticks) = self.between(from, to);
         let period_ns = self.period * tick_ns;
-        let delay_ns = (span_ns - ticks * tick_ns + period_ns / 2).rem_euclid(period_ns) - period_ns / 2;
-        delay_ns - (span_ns - 1000 * FRESH.as_micros()).max(0) / DRIFT
+        let excess_ns = (span_ns - ticks * tick_ns + period_ns / 2).rem_euclid(period_ns) - period_ns / 2;
+        (excess_ns, (span_ns - 1000 * FRESH.as_micros()).max(0) / DRIFT)
     }
 
     /// The time from one frame to another by the tap's clock, and the ticks.

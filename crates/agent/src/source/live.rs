@@ -101,7 +101,18 @@ impl LiveTap {
         }
         self.feed.handle_clocks(clocks);
         self.report_skew(earlier_skew);
+        let was_beyond_correction = self.feed.clock.is_beyond_correction();
         self.feed.handle_orders(&mut self.shared.state.lock().buffer);
+        match (was_beyond_correction, self.feed.clock.is_beyond_correction()) {
+            (false, true) => tracing::error!(
+                tap = self.shared.name,
+                "the other taps show that its frames' clock is off by max-skew or more, which is a gap until that is fixed"
+            ),
+            (true, false) => {
+                tracing::info!(tap = self.shared.name, "its frames' clock is within max-skew again")
+            }
+            _ => {}
+        }
     }
 
     fn report_skew(&self, earlier_skew: Option<SignedMicros>) {

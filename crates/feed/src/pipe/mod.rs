@@ -25,6 +25,8 @@ pub struct PipeRounds {
     labels: Vec<String>,
     /// What the operator was last told.
     doubt: Option<PipeDoubt>,
+    /// Frames that are out of order all the time must not fill the log.
+    steps_back: u64,
     /// `None` until the pipe tells.
     pub drops: Option<u64>,
 }
@@ -56,6 +58,7 @@ impl PipeRounds {
             merged: CaptureTime::ZERO,
             labels: Vec::new(),
             doubt: None,
+            steps_back: 0,
             drops: None,
         }
     }
@@ -77,7 +80,7 @@ impl PipeRounds {
             live.lose_open_step(live.clock.time_of(frame.time).saturating_add(MICROSECOND));
         }
         if let Some(stamp) = stamp.filter(|&stamp| stamp <= latest) {
-            self.pace.handle_frame(interface as usize, stamp);
+            self.note_stamp(live, interface, stamp);
         }
         if self.labels.len() > 1 && frame.time <= latest {
             self.merge.handle_frame(&frame, interface, notes);
@@ -104,8 +107,20 @@ impl PipeRounds {
             Some((frame, notes))
         });
         live.handle_round(Round::of(timely.fuse()));
-        stamps.into_iter().flatten().for_each(|stamp| self.pace.handle_frame(0, stamp));
+        stamps.into_iter().flatten().for_each(|stamp| self.note_stamp(live, 0, stamp));
         ahead
+    }
+
+    #[inline]
+    fn note_stamp(&mut self, live: &mut LiveFeed, interface: u32, stamp: CaptureTime) {
+        if let Some(from) = self.pace.handle_frame(interface as usize, stamp) {
+            live.lose_open_step(live.clock.time_of(from).saturating_add(MICROSECOND));
+            self.steps_back += 1;
+            if self.steps_back.is_power_of_two() {
+                let (tap, so_far) = (&self.tap, self.steps_back);
+                tracing::warn!(tap, so_far, "its capture's clock has stepped back, which is a gap");
+            }
+        }
     }
 
     fn release_merged(&mut self, live: &mut LiveFeed, reached: CaptureTime) {

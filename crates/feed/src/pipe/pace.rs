@@ -3,6 +3,7 @@
 //! A quiet link and a capture tool that is held up both give no byte, and a slow clock and a buffer both give old frames.
 //! So only a frame that arrives fresh vouches for the time before it, and only on its own interface.
 
+use crosstap_protocol::clock::CLOCK_JUMP;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use super::lead::PipeLead;
@@ -46,6 +47,9 @@ struct PipeInterface {
     /// Its last two statistics were too far apart to be waited for.
     has_rare_statistics: bool,
     lead: PipeLead,
+    /// The highest stamp since its clock last stepped back, and whether the last frame was well behind it.
+    highest: CaptureTime,
+    is_behind: bool,
 }
 
 /// All times are the wall clock's.
@@ -76,12 +80,13 @@ impl PipePace {
         self.interfaces.resize_with(count, || PipeInterface { fresh, ..PipeInterface::default() });
     }
 
-    /// Takes every frame, be it TCP or not.
+    /// Takes every frame, be it TCP or not. If its interface's clock has stepped back, it returns from where.
     #[inline]
-    pub fn handle_frame(&mut self, interface: usize, stamp: CaptureTime) {
-        let stamps = &mut self.interfaces[interface].stamps;
-        let (oldest, newest) = stamps.unwrap_or((stamp, stamp));
-        (*stamps, self.has_frame) = (Some((oldest.min(stamp), newest.max(stamp))), true);
+    pub fn handle_frame(&mut self, interface: usize, stamp: CaptureTime) -> Option<CaptureTime> {
+        let interface = &mut self.interfaces[interface];
+        let (oldest, newest) = interface.stamps.unwrap_or((stamp, stamp));
+        (interface.stamps, self.has_frame) = (Some((oldest.min(stamp), newest.max(stamp))), true);
+        interface.follow_clock(stamp)
     }
 
     /// Returns the start of the time that they tell of, unless all of it has waited for them.
@@ -128,6 +133,19 @@ impl PipePace {
 }
 
 impl PipeInterface {
+    /// One late frame is a stray, and two are a step.
+    #[inline]
+    fn follow_clock(&mut self, stamp: CaptureTime) -> Option<CaptureTime> {
+        let is_behind = self.highest.saturating_since(stamp) > CLOCK_JUMP;
+        if !(std::mem::replace(&mut self.is_behind, is_behind) && is_behind) {
+            self.highest = self.highest.max(stamp);
+            return None;
+        }
+        self.lead.handle_step_back(self.highest - stamp);
+        (self.is_behind, self.stamps) = (false, self.stamps.map(|(oldest, _)| (oldest, stamp)));
+        Some(std::mem::replace(&mut self.highest, stamp))
+    }
+
     fn review(&mut self, now: CaptureTime, max_skew: Micros, patience: Micros) -> Option<PipeDoubt> {
         let due = now.saturating_sub(max_skew);
         let has_old_frames = self.stamps.is_some_and(|(oldest, _)| oldest + PIPE_DELAY < due);

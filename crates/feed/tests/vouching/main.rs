@@ -3,6 +3,7 @@
 //! It begins at frames, and tries every kind of source, fault and background on every path through the feed.
 
 mod batches;
+mod clocks;
 mod frames;
 mod movable;
 mod records;

@@ -10,6 +10,7 @@ use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
 use crosstap_protocol::turn::Turn;
 use crosstap_slice::{Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
+use rand::prelude::*;
 use tempfile::NamedTempFile;
 
 use super::*;
@@ -534,5 +535,48 @@ fn a_step_forward_within_max_skew_is_a_gap_and_a_clock_that_is_only_ahead_or_sle
         }
         assert_eq!(gaps_ms(every_ms, &|_| 200), []);
         assert_eq!(gaps_ms(every_ms, &|ms| ms / 2000), []);
+    }
+}
+
+/// A minute of frames on each interface, whose stamps are so far ahead of the host's clock.
+fn gaps_of_clock(interfaces: u32, lead_ms: impl Fn(u64) -> i64) -> Vec<(u64, u64)> {
+    let mut tap = Tap::start(interfaces as usize);
+    tap.rest(200);
+    tap.run(60_000, |tap, ms| {
+        (0..interfaces).for_each(|interface| tap.frame(interface, ms.saturating_add_signed(lead_ms(ms))));
+    });
+    tap.gaps_ms()
+}
+
+#[test]
+fn a_step_back_is_a_gap_on_a_pipe_of_several_interfaces() {
+    assert_eq!(gaps_of_clock(2, |ms| if ms < 31_000 { 0 } else { -60 }), [(30_000, 32_000)]);
+    assert_eq!(gaps_of_clock(2, |ms| if ms == 31_000 { -60 } else { 0 }), [], "one stray is no step");
+}
+
+#[test]
+fn a_clock_that_was_behind_and_is_set_right_is_a_gap() {
+    assert_eq!(gaps_of_clock(1, |ms| if ms < 31_000 { -100 } else { 0 }), [(30_000, 32_000)]);
+    assert_eq!(gaps_of_clock(1, |_| -100), []);
+}
+
+#[test]
+fn a_clock_that_steps_ahead_again_is_a_gap_again() {
+    for again_ms in [15_000, 51_000] {
+        let gaps = gaps_of_clock(1, |ms| if (11_000..again_ms).contains(&ms) { 0 } else { 100 });
+        assert_eq!(gaps, [(10_000, 12_000), (again_ms - 1000, again_ms + 1000)]);
+    }
+}
+
+#[test]
+fn sparse_frames_that_are_handed_over_in_blocks_show_no_step() {
+    for (seed, block_ms) in (0..20).flat_map(|seed| [(seed, 100), (seed, 240), (seed, 400)]) {
+        let (mut tap, mut random) = (Tap::start(1), StdRng::seed_from_u64(seed));
+        tap.run(120_000, |tap, ms| {
+            if ms.is_multiple_of(block_ms) && random.random_bool(0.5) {
+                tap.frame(0, ms - random.random_range(0..block_ms));
+            }
+        });
+        assert_eq!(tap.gaps_ms(), [], "seed {seed}, blocks of {block_ms} ms");
     }
 }

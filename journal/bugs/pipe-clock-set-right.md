@@ -1,0 +1,13 @@
+# A pipe's clock that stepped forward was often no gap
+
+**Found by.** A tester, a model that wrote none of the code, in 0.9.0.
+
+**How it showed.** A clock 100 ms behind was set right, and 23 whole records had round trips of 200 ms for 100. A second step ahead, after a return, did the same.
+
+**Cause.** Only stamps from the future counted, and the known lead never fell.
+
+**Fix.** The known lead falls with each step back, and to any level at which the frames' least age has been steady for six periods of a second and eight rounds.
+
+**Test.** `a_clock_that_was_behind_and_is_set_right_is_a_gap`, `a_clock_that_steps_ahead_again_is_a_gap_again`, and `sparse_frames_that_are_handed_over_in_blocks_show_no_step` for the sound case.
+
+**Cost.** A steady delay that falls by 30 ms looks the same, and is a gap of one batch. A slow clock that is set right before its age has been steady stays unseen.
