@@ -40,6 +40,8 @@ pub enum CaptureFault {
          CAP_NET_ADMIN; add that, or capture the card itself"
     )]
     HiddenParent,
+    #[error("cannot read the card's counters of lost frames: {0}")]
+    NoCounters(io::Error),
     #[error("cannot capture through XDP: {0}")]
     NoXdp(String),
     #[error("the interface is down; bring it up with `ip link set`")]

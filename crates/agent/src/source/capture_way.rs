@@ -26,6 +26,13 @@ impl WayReport {
         };
         let through = if now.0 { "XDP" } else { "the packet rings" };
         tracing::info!(tap = shared.name, "capturing {name} through {through}: {reason}");
+        if interface.drops_service_tags() {
+            tracing::error!(
+                tap = shared.name,
+                "{name}'s card drops all frames with an 802.1ad tag; run `ethtool -K CARD rxvlan off`, or give the \
+                 agent CAP_NET_ADMIN"
+            );
+        }
         shared.state.lock().buffer.counters_mut().capture = Some(CaptureWay { path: path.into(), reason });
     }
 }

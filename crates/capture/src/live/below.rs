@@ -65,6 +65,10 @@ impl Below {
             };
             let earlier = std::mem::replace(&mut lower.counters, link.counters);
             reading.missed += link.counters.missed.saturating_sub(earlier.missed);
+            // Those of cards count with their [own counters](super::cards).
+            if !link.is_card {
+                reading.missed += link.counters.damaged.saturating_sub(earlier.damaged);
+            }
             reading.dropped += link.counters.dropped.saturating_sub(earlier.dropped);
             if let Some(strays) = &mut lower.strays {
                 reading.unhandled += unless_removed(strays.take(link.id.index))?.unwrap_or(0);

@@ -23,6 +23,14 @@ pub(super) struct Handlers {
 }
 
 impl Handlers {
+    /// A card may have taken a frame's outer tag off before XDP. The kernel then takes off no other, and seeks a handler
+    /// for the next tag, which XDP cannot tell from an only one.
+    pub fn behind_xdp() -> Handlers {
+        let mut handlers = Handlers::default();
+        [libc::ETH_P_8021Q, libc::ETH_P_8021AD].into_iter().for_each(|tag| handlers.add(tag as u16));
+        handlers
+    }
+
     /// Whether a received frame was sure to find a handler.
     #[inline]
     pub fn had_handler(&self, protocol: u16, stamp_ns: u64) -> bool {

@@ -57,7 +57,8 @@ pub(super) struct InterfaceState {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Counters {
     pub carrier_changes: u32,
-    /// Frames that the card found damaged or had no room for.
+    /// Frames that the card found damaged, and that it had no room for.
+    pub damaged: u64,
     pub missed: u64,
     /// `rx_dropped`: by the driver or the kernel, before or after packet sockets had their turn.
     pub dropped: u64,
@@ -332,6 +333,6 @@ fn frame_counters(stats: &[u8]) -> io::Result<Counters> {
     let counter = |place: usize| field(stats, 8 * place).map(u64::from_ne_bytes);
     // Not every driver adds each kind to the total.
     let by_kind = KINDS_OF_ERROR.into_iter().map(counter).sum::<io::Result<u64>>()?;
-    let missed = counter(ERRORS)?.max(by_kind) + counter(MISSED)?;
-    Ok(Counters { carrier_changes: 0, missed, dropped: counter(DROPPED)?, unsent: counter(UNSENT)? })
+    let (damaged, missed) = (counter(ERRORS)?.max(by_kind), counter(MISSED)?);
+    Ok(Counters { carrier_changes: 0, damaged, missed, dropped: counter(DROPPED)?, unsent: counter(UNSENT)? })
 }

@@ -18,10 +18,31 @@ unsafe impl Sync for Mapping {}
 
 impl Mapping {
     pub fn new(fd: RawFd, offset: usize, len: usize, access: libc::c_int) -> io::Result<Mapping> {
+        Mapping::map(len, access, libc::MAP_SHARED, fd, offset)
+    }
+
+    /// At least so many zeroed bytes of its own. A system call that writes on past their end fails.
+    pub fn guarded(len: usize) -> io::Result<Mapping> {
+        /// A multiple of every page size.
+        const GUARD_BYTES: usize = 64 << 10;
+        let (len, flags) = (len.next_multiple_of(GUARD_BYTES), libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let mapping = Mapping::map(len + GUARD_BYTES, libc::PROT_NONE, flags, -1, 0)?;
+        // SAFETY: the pages are the new mapping's.
+        match unsafe { libc::mprotect(mapping.start.cast(), len, libc::PROT_READ | libc::PROT_WRITE) } {
+            0 => Ok(mapping),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn map(
+        len: usize,
+        access: libc::c_int,
+        flags: libc::c_int,
+        fd: RawFd,
+        offset: usize,
+    ) -> io::Result<Mapping> {
         // SAFETY: a new mapping at an address of the kernel's choice touches no existing memory.
-        match unsafe {
-            libc::mmap(std::ptr::null_mut(), len, access, libc::MAP_SHARED, fd, offset as libc::off_t)
-        } {
+        match unsafe { libc::mmap(std::ptr::null_mut(), len, access, flags, fd, offset as libc::off_t) } {
             libc::MAP_FAILED => Err(io::Error::last_os_error()),
             start => Ok(Mapping { start: start.cast(), len }),
         }
@@ -39,6 +60,7 @@ impl Mapping {
     /// They lie in a slot that the reader owns, and that is not released while they are in use.
     #[inline]
     pub unsafe fn bytes(&self, offset: u32, len: usize) -> &[u8] {
+        debug_assert!(offset as usize + len <= self.len);
         // SAFETY: the kernel writes nothing to a slot that it has handed over.
         unsafe { std::slice::from_raw_parts(self.start.add(offset as usize), len) }
     }
@@ -55,7 +77,7 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: this is the mapping made in `new`, and nothing borrows from it any more.
+        // SAFETY: this is the mapping made in `map`, and nothing borrows from it any more.
         unsafe { libc::munmap(self.start.cast(), self.len) };
     }
 }

@@ -4,7 +4,9 @@
 
 mod below;
 mod bpf;
+mod cards;
 mod clock;
+mod ethtool;
 mod filter;
 mod handlers;
 mod host_addresses;
@@ -35,6 +37,7 @@ use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::below::{Below, unless_removed};
+use self::cards::Cards;
 use self::clock::{IN_FLIGHT_NS, wall_clock_ns};
 use self::handlers::Handlers;
 pub use self::host_addresses::HostAddresses;
@@ -112,6 +115,7 @@ pub struct Interface {
     counters: Counters,
     is_card: bool,
     below: Below,
+    cards: Cards,
     members: Members,
     segment_sizes: SegmentSizes,
     /// How many of the waiting frames are merged ones.
@@ -159,6 +163,12 @@ impl Interface {
         self.xdp.as_ref().is_ok_and(Xdp::is_bypassed)
     }
 
+    /// Whether its card drops frames with an 802.1ad tag, because it strips 802.1Q tags. With `CAP_NET_ADMIN`, that has
+    /// been turned off.
+    pub fn drops_service_tags(&self) -> bool {
+        self.cards.drop_service_tags()
+    }
+
     /// How long after a loss the interface may report it.
     pub fn counter_delay(&self) -> Micros {
         if self.is_card || self.below.has_card() { CARD_COUNTER_DELAY } else { Micros::ZERO }
@@ -202,6 +212,7 @@ impl Interface {
         let given_ns = self.watermark_ns;
         let (lost, moved) = self.collect(now_ns, &run_all);
         let mut dropped = dropped + lost;
+        self.xdp.iter_mut().filter(|_| dropped > 0).for_each(Xdp::handle_loss);
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
         let is_rushed = self.pace.end_round(list.len());
         self.segment_sizes.collect(given_ns, wall_clock_ns);
@@ -236,7 +247,11 @@ impl Interface {
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         // XDP gets no merged frames: a driver refuses LRO beside it, or turns that off.
         let has_lro = self.xdp.is_err()
-            && self.below.cards().chain([self.index]).any(|index| self.rings[0].socket.has_lro(index));
+            && self
+                .below
+                .cards()
+                .chain([self.index])
+                .any(|index| self.cards.ethtool.has_flag(index, ethtool::MERGES));
         let is_inexact = has_lro && list.iter().any(|frame| frame.notes.segment_len.is_some());
         let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
         let gap_until = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
@@ -274,9 +289,9 @@ impl Interface {
         if let Some((_, fault)) = self.end.filter(|&(end_ns, _)| end_ns <= self.watermark_ns) {
             return Err(fault());
         }
-        let (mut dropped, is_misdated) = self.xdp.as_mut().map_or((0, false), |xdp| xdp.look(now_ns));
+        let (mut dropped, is_doubtful) = self.xdp.as_mut().map_or((0, false), |xdp| xdp.look(now_ns));
         // That makes this round a gap.
-        self.was_up &= !is_misdated;
+        self.was_up &= !is_doubtful;
         dropped +=
             self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<u64>>()?;
         let had_outage = self.rings[0].socket.take_outage()?;
@@ -289,6 +304,8 @@ impl Interface {
         unless_removed(self.handlers.bind(self.index))?;
         self.is_alone = link.captures == 1;
         let below = self.below.read(&mut self.links, &link)?;
+        let cards = self.cards.read(&link, &below.members);
+        self.was_up &= cards.failure.is_none();
         // A driver may reset its counters, which comes with an outage.
         let (before, now) = (std::mem::replace(&mut self.counters, link.counters), link.counters);
         let mut unsent = 0;
@@ -313,7 +330,7 @@ impl Interface {
         let has_restarted = has_changed && (self.is_card || link.xdp_program.is_none());
         let has_stayed = now.carrier_changes == before.carrier_changes && !has_restarted;
         let is_up = has_members && !had_outage && link.has_carrier && has_stayed && self.end.is_none();
-        Ok((dropped + unsent + below.missed + now.missed.saturating_sub(before.missed), is_up))
+        Ok((dropped + unsent + cards.lost + below.missed + now.missed.saturating_sub(before.missed), is_up))
     }
 
     /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.

@@ -8,6 +8,7 @@ use crosstap_packet::link_type;
 use crosstap_timing::CaptureTime;
 
 use super::below::Below;
+use super::cards::Cards;
 use super::clock::wall_clock_ns;
 use super::handlers::Handlers;
 use super::link::{LinkId, Links};
@@ -103,11 +104,15 @@ impl Interface {
         }
         let mut below = Below::default();
         below.read(&mut links, &link).map_err(denied_as(CaptureFault::HiddenParent))?;
+        let mut handlers = if xdp.is_ok() { Handlers::behind_xdp() } else { Handlers::default() };
+        handlers.bind(index)?;
         let opening_ns = wall_clock_ns();
         rings.iter().try_for_each(|ring| ring.socket.set_loaded_filter(&program))?;
         // Until now, the kernel counted as dropped every frame of a protocol that the host does not speak.
         let link = links.get(LinkId::here(index))?.ok_or(CaptureFault::NoSuchInterface)?;
-        below.read(&mut links, &link)?;
+        let mut cards = Cards::new()?;
+        let failure = cards.read(&link, &below.read(&mut links, &link)?.members).failure;
+        failure.map_or(Ok(()), |error| Err(CaptureFault::NoCounters(error)))?;
         let mut memories = Vec::from_iter(rings.iter().map(|ring| Arc::clone(&ring.memory)));
         memories.extend(xdp.iter().map(|xdp| Arc::clone(&xdp.memory)));
         let queues = rings.len() + xdp.as_ref().map_or(0, |xdp| xdp.lanes.len());
@@ -130,10 +135,11 @@ impl Interface {
             counters: link.counters,
             is_card: link.is_card,
             below,
+            cards,
             members: Members::default(),
             segment_sizes,
             waiting_merged: 0,
-            handlers: Handlers::default(),
+            handlers,
             losses: Losses::default(),
             witness: None,
             waiting: RingMerge::new(queues),

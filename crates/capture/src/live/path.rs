@@ -4,9 +4,9 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use super::clock::is_stamp_clock_shifted;
+use super::ethtool::{Ethtool, MERGES};
 use super::host_addresses::ip_addresses_behind;
 use super::link::{InterfaceState, LinkId, Links};
-use super::socket::Socket;
 use super::xdp::{self, Port, Xdp};
 
 /// These run XDP on every frame, and do not count those that end there as `rx_dropped`, as ena and virtio_net do.
@@ -137,7 +137,7 @@ fn check_port(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp> {
         Err(NoXdp::NoPort)
     } else if rustix::system::uname().version().to_string_lossy().contains("PREEMPT_RT") {
         Err(NoXdp::RealTime)
-    } else if Socket::new(true)?.has_lro(link.id.index) {
+    } else if Ethtool::new()?.has_flag(link.id.index, MERGES) {
         Err(NoXdp::Merges)
     } else {
         Ok(())
@@ -153,7 +153,7 @@ fn check_dedicated(links: &mut Links, link: &InterfaceState) -> Result<(), NoXdp
     if links.has_ingress_qdisc(link.id.index)? {
         return Err(NoXdp::Filtered);
     }
-    let driver = Socket::new(true)?.driver(link.id.index).unwrap_or_else(|| "unnamed".into());
+    let driver = Ethtool::new()?.driver(link.id.index).unwrap_or_else(|| "unnamed".into());
     if KNOWN_DRIVERS.contains(&&*driver) { Ok(()) } else { Err(NoXdp::UnknownDriver(driver)) }
 }
 

@@ -132,38 +132,6 @@ impl Socket {
         self.get(libc::SOL_PACKET, libc::PACKET_FANOUT).map(|[group]| group as u16)
     }
 
-    /// Whether the interface's card merges segments itself (LRO). It then knows only their mean size.
-    pub fn has_lro(&self, index: c_int) -> bool {
-        // From `linux/ethtool.h`.
-        const ETHTOOL_GFLAGS: u32 = 0x25;
-        const ETH_FLAG_LRO: u32 = 1 << 15;
-        self.ask_driver::<2>(index, ETHTOOL_GFLAGS).is_some_and(|[_, flags]| flags & ETH_FLAG_LRO != 0)
-    }
-
-    /// The name of the interface's driver.
-    pub fn driver(&self, index: c_int) -> Option<String> {
-        const ETHTOOL_GDRVINFO: u32 = 3;
-        let words = self.ask_driver::<49>(index, ETHTOOL_GDRVINFO)?;
-        let name = words[1..9].iter().flat_map(|word| word.to_ne_bytes()).take_while(|&byte| byte != 0);
-        Some(name.map(char::from).collect())
-    }
-
-    /// Runs one of ethtool's commands, whose structure has `N` words and begins with the command.
-    fn ask_driver<const N: usize>(&self, index: c_int, command: u32) -> Option<[u32; N]> {
-        let mut value = [0; N];
-        value[0] = command;
-        // SAFETY: an all-zero request is valid. The kernel writes only to it and to `value`.
-        let is_answered = unsafe {
-            let mut request: libc::ifreq = std::mem::zeroed();
-            request.ifr_ifru.ifru_ifindex = index;
-            libc::ioctl(self.fd(), libc::SIOCGIFNAME as _, &raw mut request) == 0 && {
-                request.ifr_ifru.ifru_data = value.as_mut_ptr().cast();
-                libc::ioctl(self.fd(), libc::SIOCETHTOOL as _, &raw mut request) == 0
-            }
-        };
-        is_answered.then_some(value)
-    }
-
     /// How many frames the kernel has dropped since the last call.
     pub fn take_drops(&self) -> io::Result<u32> {
         self.get(libc::SOL_PACKET, libc::PACKET_STATISTICS).map(|[_packets, drops, _freezes]| drops)

@@ -457,6 +457,36 @@ fn frames_that_tc_puts_into_the_port_behind_xdp_are_a_gap_until_the_rings_take_o
 }
 
 #[test]
+fn broadcasts_whose_outer_tag_the_card_has_taken_off_are_no_gap() {
+    if !enter_namespace() {
+        return;
+    }
+    // The bridge takes it off, and a veth leaves it so.
+    let mut wire = raw_pair();
+    ip("link add name c type veth peer name card; link add name switch type bridge mcast_snooping 0");
+    ip("link set dev b master switch; link set dev c master switch");
+    ["c", "card", "switch"].iter().for_each(|name| ip(&format!("link set dev {name} addrgenmode none up")));
+    let mut interface = Interface::open("card", XDP).unwrap();
+    let broadcast = |tag: [u8; 2]| {
+        [&[0xff; 6][..], &frame(&[0x81, 0, 0, 5, tag[0], tag[1], 0, 7, 8, 6], 50)[6..]].concat()
+    };
+    // The kernel tells a bridge of a new carrier up to a second late.
+    let began = Instant::now();
+    while catch_up(&mut interface).unwrap().frames == 0 {
+        wire.write_all(&broadcast([0x88, 0xb5])).unwrap();
+        assert!(began.elapsed() < Duration::from_secs(30), "the bridge forwards nothing");
+    }
+    for tag in [[0x81, 0], [0x88, 0xa8]].repeat(3) {
+        wire.write_all(&broadcast(tag)).unwrap();
+        let found = read_all(&mut interface);
+        assert!(
+            matches!(&found[..], [.., (_, _, data)] if data[12..16] == [tag[0], tag[1], 0, 7]),
+            "{found:?}"
+        );
+    }
+}
+
+#[test]
 fn captures_that_start_together_all_get_xdp() {
     if !enter_namespace() {
         return;

@@ -58,6 +58,8 @@ const ASKED: i16 = 24;
 /// How many frames the gate has passed, and how many have reached the stack.
 const PASSED: i16 = 32;
 const ARRIVED: i16 = 40;
+/// The frame's destination address, if it had to be fetched.
+const FETCHED: i16 = 48;
 /// Eight hashes for which there was none.
 const SILENCES: i16 = 64;
 
@@ -241,9 +243,14 @@ impl Board {
     }
 
     pub fn gate(&self) -> Program {
+        self.gate_for(libc::ETH_HLEN)
+    }
+
+    /// It reads a frame's first buffer only if that has so many bytes.
+    fn gate_for(&self, least_bytes: i32) -> Program {
         let ([data, end, word, other, _], board) = (ARGUMENTS, Register(8));
         let mut program = Program::default();
-        let [hosts, hosts_own, strangers, passes, decided] = program.labels();
+        let [hosts, hosts_own, strangers, passes, decided, in_pieces] = program.labels();
         let note = |program: &mut Program, notes: u16, or_else| {
             program.load(BPF_DW, word, (DESK, STAMP)).load(BPF_DW, other, (board, DROP_UNTIL));
             program.jump_if((word, BPF_JGT, In(other)), or_else).store(
@@ -252,16 +259,28 @@ impl Board {
                 Number(notes.into()),
             );
         };
+        let judge = |program: &mut Program, address: (Register, i16), hosts| {
+            program.load(BPF_B, word, address).jump_if((word, BPF_JSET, Number(1)), strangers);
+            jump_if_equal(program, [address, (board, ADDRESS)], (&[BPF_W, BPF_H], None), hosts);
+            note(program, 0, strangers);
+        };
         self.find_desk(program.set(FRAME, In(ARGUMENTS[0])));
         program.store(BPF_DW, (DESK, BUSY), Number(1));
         program.call(helper::KTIME_GET_NS).store(BPF_DW, (DESK, STAMP), In(RESULT));
 
         program.set_address(board, &self.map, 0);
-        load_bounds(&mut program, [data, end]).jump_if_short([data, end], 14, strangers);
-        program.load(BPF_B, word, (data, 0)).jump_if((word, BPF_JSET, Number(1)), strangers);
-        jump_if_equal(&mut program, [(data, 0), (board, ADDRESS)], (&[BPF_W, BPF_H], None), hosts);
-        note(&mut program, 0, strangers);
+        load_bounds(&mut program, [data, end]).jump_if_short([data, end], least_bytes, in_pieces);
+        judge(&mut program, (data, 0), hosts);
         self.hand_on(program.place(decided), 0);
+
+        // With jumbo frames, mlx5 leaves the first buffer empty.
+        program.aside(in_pieces, |program| {
+            let [first, second, third, fourth, _] = ARGUMENTS;
+            program.set(first, In(FRAME)).set(second, Number(0)).set_sum(third, DESK, FETCHED.into());
+            program.set(fourth, Number(libc::ETH_ALEN)).call(helper::XDP_LOAD_BYTES);
+            judge(program.jump_if((RESULT, BPF_JNE, Number(0)), strangers), (DESK, FETCHED), hosts_own);
+            program.jump(decided)
+        });
 
         program.place(strangers).store(BPF_H, (DESK, NOTES), Number(PASSES.into())).jump(passes);
         program.place(hosts_own).store(BPF_H, (DESK, NOTES), Number((PASSES | IS_HOSTS).into()));
@@ -415,4 +434,43 @@ fn recall_silence(program: &mut Program, (data, addresses_at): (Register, i16), 
 fn find_silence(program: &mut Program, hash: Register, place: Register) -> &mut Program {
     program.set(RESULT, In(hash)).compute(BPF_RSH, RESULT, Number(58)).compute(BPF_AND, RESULT, Number(56));
     program.set(place, In(DESK)).compute(BPF_ADD, place, In(RESULT))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use crosstap_testkit::{enter_namespace, ip};
+
+    use super::*;
+    use crate::live::bpf::attach_xdp;
+    use crate::live::clock::stamp_clock_ns;
+
+    /// A veth always has the headers in the first buffer, so this gate is told that it has not.
+    #[test]
+    fn a_frame_with_an_empty_first_buffer_gets_the_verdict_for_its_address() {
+        if !enter_namespace() {
+            return;
+        }
+        ip("link add name port index 77 type veth peer name wire; addr add 10.9.0.2/24 dev wire");
+        ip(
+            "link set port addrgenmode none; link set wire addrgenmode none; link set port up; link set wire up",
+        );
+        let board = Board::new(1).unwrap();
+        board.set_host([2, 0, 0, 0, 0, 9], &[], false);
+        board.drop_until(u64::MAX);
+        let _attachment = attach_xdp(&board.gate_for(1000).load_as_xdp().unwrap(), 77).unwrap();
+        let socket = UdpSocket::bind("10.9.0.2:0").unwrap();
+        let notes = |address: &str| {
+            ip(&format!("neigh replace 10.9.0.1 lladdr {address} dev wire"));
+            let sent_ns = stamp_clock_ns();
+            socket.send_to(&[0], "10.9.0.1:9").unwrap();
+            while board.read_desk(0, STAMP) < sent_ns || board.busy_since(0).is_some() {
+                assert!(stamp_clock_ns() < sent_ns + 60_000_000_000, "the frame has not come");
+            }
+            u16::from_ne_bytes(*board.read_desk(0, NOTES).to_ne_bytes().first_chunk().unwrap())
+        };
+        let addresses = ["02:00:00:00:00:08", "02:00:00:00:00:09", "01:00:5e:00:00:05"];
+        assert_eq!(addresses.map(notes), [0, PASSES | IS_HOSTS, PASSES]);
+    }
 }

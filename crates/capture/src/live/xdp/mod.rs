@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use libc::c_int;
 
 use self::alarm::Alarm;
-use self::bypass::Bypass;
+use self::bypass::{Bypass, Finding};
 pub(super) use self::entries::Entries;
 pub(super) use self::gate::LEASE;
 use self::gate::{Board, SEATS};
@@ -94,16 +94,21 @@ impl Xdp {
     }
 
     /// Prepares the lanes for a round whose clock has shown `now_ns`. Returns how many frames were lost, and
-    /// whether those that wait may get wrong times.
+    /// whether more may have been, or those that wait may get wrong times.
     pub fn look(&mut self, now_ns: u64) -> (u64, bool) {
         self.alarm.reset();
         let before_ns = std::mem::replace(&mut self.offset_ns, clock_offset_ns());
         let dropped: u64 =
             self.lanes.iter_mut().map(|lane| lane.look(&self.port.board, now_ns, self.offset_ns)).sum();
-        let bypassed = self.bypass.handle_look(self.port.board.tallies());
+        let Finding { missed, is_doubtful } = self.bypass.handle_look(self.port.board.tallies());
         // The first may only have been on their way when the gate came.
-        self.is_bypassed |= bypassed > 0 && self.began.elapsed() > Duration::from_secs(1);
-        (dropped + bypassed, before_ns != self.offset_ns)
+        self.is_bypassed |= missed > 0 && self.began.elapsed() > Duration::from_secs(1);
+        (dropped + missed, is_doubtful || before_ns != self.offset_ns)
+    }
+
+    /// Says that the round has found frames lost, perhaps behind the gate.
+    pub fn handle_loss(&mut self) {
+        self.bypass.handle_loss();
     }
 
     /// Whether frames reach the port behind the gate.
