@@ -55,6 +55,8 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [The tap, a second time](tap-speed.md) | One stream of bits, smaller chunks, and the designs that gained nothing. |
 | [Takeovers](takeovers.md) | Restarts and upgrades with no gap, and the frames that the kernel stamps twice. |
 | [The tap's store](tap-store.md) | Overdue batches go to the disk, and the next agent sends them in its own feed. |
+| [Two lanes to a tap's disk](two-lanes-to-the-disk.md) | Reads do not wait for writes, and an I/O error is neither damage nor an empty folder. |
+| [A tap's grace after an outage](a-taps-grace-after-an-outage.md) | Shards wait for every tap while they catch up. What an agent that comes later loses. |
 | [Several cores](live-cores.md) | One thread keeps the packets in order, while others parse and code. The kernel's fanout lost. |
 | [Routing alone](routing-alone.md) | A live tap's thread only routes packets, and another files them by shard. Dividing the connections among threads lost. |
 | [Reading files](reading-files.md) | Bookmarks and a cheaper first reading; the fixed costs of `demo`. |

@@ -165,7 +165,7 @@ impl Agent {
         let result = std::thread::scope(|scope| {
             scope.spawn(|| scribe.run(&is_over));
             if shared.hello.live || options.keep.is_some() {
-                scope.spawn(|| keeper.run(&is_over));
+                keeper.spawn(scope, &is_over);
             }
             let (mut links, mut calls) = (JoinSet::new(), BTreeMap::new());
             let detours = Arc::new(Detours::new(Arc::clone(&shared), client.clone()));
@@ -196,7 +196,7 @@ impl Agent {
             state.closing = true;
             is_over.store(true, Ordering::Relaxed);
             shared.changed.notify_all();
-            shared.disk_changed.notify_one();
+            shared.disk_changed.notify_all();
             result
         });
         supervisor.finish(result, scribe, keeper, is_resumable)

@@ -46,6 +46,7 @@ struct ParkedLink {
 
 impl Searcher {
     pub fn new(shared: Arc<SharedTap>, tls: Tls, store: Reader) -> Searcher {
+        let store = crate::keeper::checking_clocks(store, Arc::clone(&shared));
         Searcher { shared, tls, store: Arc::new(Mutex::new(store)) }
     }
 
@@ -63,13 +64,18 @@ impl Searcher {
         logged.await.context("its agent cannot log the request")?;
         let turn = timeout(SEARCH_TIME.to_duration(), self.store.clone().lock_owned());
         let store = turn.await.ok().context("its agent is still busy with another question")?;
+        let asked = &question.time;
+        let clip = |gap: Range<CaptureTime>| gap.start.max(asked.start)..gap.end.min(asked.end);
+        let unmarked = Vec::from_iter(self.shared.state.lock().buffer.unmarked_gaps().map(clip));
         let (sender, found) = oneshot::channel();
         // The runtime would wait for a blocking task when the agent ends.
         std::thread::Builder::new().name("packets".into()).spawn(move || {
             _ = rustix::process::setpriority_process(None, NICENESS);
             _ = sender.send(find(&store, &question, deadline));
         })?;
-        found.await?.context("its agent cannot read the kept packets")
+        let mut found = found.await?.context("its agent cannot read the kept packets")?;
+        unmarked.into_iter().for_each(|gap| found.lossy.insert(gap));
+        Ok(found)
     }
 
     async fn send(&self, found: anyhow::Result<Found>, writer: &mut LinkWriter) -> io::Result<()> {

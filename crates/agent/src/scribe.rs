@@ -81,7 +81,7 @@ impl<'a> Scribe<'a> {
             drop(state);
             let spool = self.write(pending_writes);
             let mut state = shared.state.lock();
-            state.buffer.spool = SpoolState { full: spool.full || state.is_store_failing, ..spool };
+            state.buffer.spool = SpoolState { full: spool.full || state.buffer.is_store_failing(), ..spool };
             self.report_failures(&mut state);
             if std::mem::take(&mut state.spool_queue.is_writing) {
                 shared.wake_keeper(&state);

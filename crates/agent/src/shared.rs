@@ -62,8 +62,6 @@ pub struct SharedTapState {
     /// For the history, which the supervisor writes.
     acks: Vec<HistoryEvent>,
     pub spool_queue: SpoolQueue,
-    /// Whether the last write to the store has failed.
-    pub is_store_failing: bool,
     /// Packets that have been read and are in no batch yet. The counters show them as pending.
     staged: u64,
     /// The source's total of packets at its last delivery.
@@ -149,7 +147,6 @@ impl SharedTap {
             generator_cpu: Duration::ZERO,
             acks: Vec::new(),
             spool_queue: SpoolQueue::default(),
-            is_store_failing: false,
             staged: 0,
             unnamed_tunnels: UnnamedTunnels::default(),
             delivered_packets: 0,
@@ -282,12 +279,12 @@ impl SharedTap {
         }
         self.collect_acks(state);
         self.pushed.send_replace(());
-        self.disk_changed.notify_one();
+        self.disk_changed.notify_all();
     }
 
     pub fn wake_keeper(&self, state: &SharedTapState) {
         if state.buffer.depends_on_disk() {
-            self.disk_changed.notify_one();
+            self.disk_changed.notify_all();
         }
     }
 

@@ -10,6 +10,7 @@ use anyhow::Context;
 use crosstap_host::clock::wall_time;
 use crosstap_protocol::messages::SpoolState;
 use crosstap_slice::{Batch, Slice, tap_of_spool};
+use crosstap_store::has_room;
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::spool_file::SpoolFile;
@@ -57,6 +58,8 @@ pub struct Spool {
     lost_until: BTreeMap<PathBuf, CaptureTime>,
     /// The size of the tap's files when the last write failed, if it did.
     failed_at_bytes: Option<u64>,
+    /// The size of that write, if the file system had no room for it.
+    unfitting_bytes: Option<u64>,
     has_overflowed: bool,
     pub packets: u64,
     unspooled: u64,
@@ -83,6 +86,7 @@ impl Spool {
             open: BTreeMap::new(),
             lost_until: BTreeMap::new(),
             failed_at_bytes: None,
+            unfitting_bytes: None,
             has_overflowed: false,
             packets: 0,
             unspooled: 0,
@@ -97,6 +101,7 @@ impl Spool {
         }
         let wanted = self.packets + slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum::<u64>();
         let steps = BTreeSet::from_iter(slices.iter().map(|(place, _)| place.step_start));
+        self.unfitting_bytes = None;
         let written = self.write(slices);
         self.failed_steps
             .extend(steps.into_iter().filter(|_| written.is_err()).map(|start| start..start + self.step));
@@ -124,7 +129,9 @@ impl Spool {
         // A file that was removed takes its room on the disk for as long as it is open.
         self.open.retain(|_, file| file.is_untouched());
         let has_shrunk = |&failed_bytes: &u64| self.used_bytes().is_ok_and(|bytes| bytes < failed_bytes);
-        self.failed_at_bytes = self.failed_at_bytes.filter(|bytes| !has_shrunk(bytes));
+        let fits = self.unfitting_bytes.is_some_and(|bytes| has_room(&self.dir, bytes).unwrap_or(false));
+        self.failed_at_bytes = self.failed_at_bytes.filter(|bytes| !fits && !has_shrunk(bytes));
+        self.unfitting_bytes = self.failed_at_bytes.and(self.unfitting_bytes);
         SpoolState { full: self.failed_at_bytes.is_some(), unspooled: self.unspooled }
     }
 
@@ -162,6 +169,10 @@ impl Spool {
         if self.room_bytes < bytes {
             self.room_bytes = self.limit_bytes.saturating_sub(self.used_bytes()?);
             anyhow::ensure!(self.room_bytes >= bytes, "the spool has reached --spool-size");
+        }
+        if !has_room(&self.dir, bytes)? {
+            self.unfitting_bytes = Some(bytes);
+            anyhow::bail!("its file system is nearly full");
         }
         let added_bytes = if let Some(file) = self.open.get_mut(&kind)
             && let before_bytes = file.bytes()
@@ -227,6 +238,17 @@ mod tests {
         assert_eq!(spool.review(5), SpoolState { full: false, unspooled: 75 });
         spool.keep(slice(CaptureTime::ZERO));
         assert_eq!(spool.packets, 40);
+    }
+
+    /// `/proc` has no free block.
+    #[test]
+    fn a_spool_writes_nothing_to_a_file_system_that_is_nearly_full_and_is_full_only_for_so_long() {
+        let mut spool = Spool::new(Path::new("/proc/sys"), "a", MILLISECOND, 1 << 20);
+        spool.keep(slice(CaptureTime::ZERO));
+        assert_eq!(spool.review(0), SpoolState { full: true, unspooled: 10 });
+        let roomy = tempfile::tempdir().unwrap();
+        spool.dir = roomy.path().into();
+        assert_eq!(spool.review(0), SpoolState { full: false, unspooled: 10 });
     }
 
     fn files(dir: &Path) -> Vec<PathBuf> {

@@ -57,6 +57,16 @@ pub fn make_private_dir(dir: &Path) -> io::Result<()> {
     missing.iter().try_for_each(|dir| File::open(dir.join(".."))?.sync_all())
 }
 
+/// Whether the file system of `dir` can take `bytes` more, and still leave others their share.
+pub fn has_room(dir: &Path, bytes: u64) -> io::Result<bool> {
+    free_and_spare_bytes(dir).map(|(free_bytes, spare_bytes)| bytes + spare_bytes <= free_bytes)
+}
+
+fn free_and_spare_bytes(dir: &Path) -> io::Result<(u64, u64)> {
+    let disk = rustix::fs::statvfs(dir)?;
+    Ok((disk.f_bavail * disk.f_frsize, (disk.f_blocks * disk.f_frsize / 10).min(SPARE_BYTES)))
+}
+
 impl Folder {
     /// `sharding` is the digest that this store's files have. Its waiting and unspooled files may take `waiting_bytes`.
     pub fn new(
@@ -130,18 +140,19 @@ impl Folder {
         let waiting = self
             .files
             .iter()
-            .filter(|(name, _)| matches!(name.standing, Standing::Waiting | Standing::Unspooled));
+            .filter(|(name, _)| !matches!(name.standing, Standing::Kept | Standing::Unfinished));
         if standing == Standing::Waiting
             && waiting.map(|(_, own)| own.bytes).sum::<u64>() + bytes > self.waiting_bytes
         {
             return Err(io::Error::other("its waiting and unspooled batches have reached --outage-size"));
         }
-        let disk = rustix::fs::statvfs(&self.path)?;
-        let spare_bytes = (disk.f_blocks * disk.f_frsize / 10).min(SPARE_BYTES);
-        let lacking = (bytes + spare_bytes).saturating_sub(disk.f_bavail * disk.f_frsize);
+        let (free_bytes, spare_bytes) = free_and_spare_bytes(&self.path)?;
+        let lacking = (bytes + spare_bytes).saturating_sub(free_bytes);
+        // The spool may share the file system, and cannot delete kept files itself.
+        let wanted = (bytes + spare_bytes + spare_bytes / 2).saturating_sub(free_bytes);
         let excess =
             self.retention.map_or(0, |retention| (self.bytes() + bytes).saturating_sub(retention.bytes));
-        if self.delete_oldest(lacking.max(excess))? < lacking {
+        if self.delete_oldest(wanted.max(excess))? < lacking {
             return Err(io::Error::other("its file system is nearly full"));
         }
         Ok(())
@@ -155,12 +166,8 @@ impl Folder {
         self.rename(name, Standing::Kept)
     }
 
-    /// The same for a file with the only copy of packets that were not counted.
-    pub fn release_unspooled(&mut self, name: FileName) -> io::Result<()> {
-        self.rename(name, if self.retention.is_some() { Standing::Kept } else { Standing::Unspooled })
-    }
-
-    fn rename(&mut self, name: FileName, standing: Standing) -> io::Result<()> {
+    /// Gives a waiting file another standing.
+    pub fn rename(&mut self, name: FileName, standing: Standing) -> io::Result<()> {
         unless_gone(fs::rename(self.path_of(name), self.path_of(name.with(standing))))?;
         if let Some(known) = self.files.remove(&name) {
             self.files.insert(name.with(standing), known);
@@ -230,7 +237,7 @@ impl Folder {
     }
 
     /// One that cannot be deleted is tried again after the next scan, and holds up no other meanwhile.
-    fn delete(&mut self, name: FileName) -> io::Result<()> {
+    pub fn delete(&mut self, name: FileName) -> io::Result<()> {
         self.files.remove(&name);
         unless_gone(fs::remove_file(self.path_of(name)))
     }

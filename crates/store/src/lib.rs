@@ -12,6 +12,6 @@ mod search;
 mod tests;
 
 pub use file::{BatchFile, FileError, Head, Listed, is_batch_file, write_batch};
-pub use folder::{Folder, Retention, make_private_dir};
+pub use folder::{Folder, Retention, has_room, make_private_dir};
 pub use name::{FileName, Standing, folder_of, list};
 pub use search::{Found, Query, Reader};

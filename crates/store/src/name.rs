@@ -21,8 +21,10 @@ pub enum Standing {
     Unfinished,
     Waiting,
     Kept,
-    /// Some of its packets may be in no record, and the spool could not take them. Only the operator deletes it.
+    /// Some of its packets may be in no record, and the spool could not take them or they are damaged. Only the operator deletes it.
     Unspooled,
+    /// The same for a file whose clock may have been wrong. No search reads it.
+    Mistimed,
 }
 
 impl Standing {
@@ -32,6 +34,7 @@ impl Standing {
             Standing::Waiting => "waiting",
             Standing::Kept => "kept",
             Standing::Unspooled => "unspooled",
+            Standing::Mistimed => "mistimed",
         }
     }
 }
@@ -50,7 +53,13 @@ impl FileName {
     pub fn parse(text: &str) -> Option<(&str, FileName)> {
         let mut parts = text.rsplitn(5, '.');
         let suffix = parts.next()?;
-        let standings = [Standing::Unfinished, Standing::Waiting, Standing::Kept, Standing::Unspooled];
+        let standings = [
+            Standing::Unfinished,
+            Standing::Waiting,
+            Standing::Kept,
+            Standing::Unspooled,
+            Standing::Mistimed,
+        ];
         let standing = standings.into_iter().find(|standing| standing.as_str() == suffix)?;
         let feed = u64::from_str_radix(parts.next()?, 16).ok()?;
         let mut time = || parts.next()?.parse().ok().map(CaptureTime::from_micros);

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use crosstap_packet::{FlowKey, Side};
 use crosstap_slice::{Batch, Sharding, Slice, check, select};
@@ -56,6 +57,7 @@ pub struct Reader {
     folder: PathBuf,
     tap: String,
     sharding: Sharding,
+    is_on_time: Arc<dyn Fn(&BatchFile) -> bool + Send + Sync>,
 }
 
 /// Whether a connection is wanted of the batch with this time.
@@ -79,7 +81,12 @@ struct Searched {
 impl Reader {
     /// `dir` is that of `--keep-packets`.
     pub fn new(dir: &Path, tap: &str, sharding: Sharding) -> Reader {
-        Reader { folder: folder_of(dir, tap), tap: tap.into(), sharding }
+        Reader { folder: folder_of(dir, tap), tap: tap.into(), sharding, is_on_time: Arc::new(|_| true) }
+    }
+
+    /// A waiting file may have been stamped by a wrong clock. From now on it is searched only if it passes this.
+    pub fn checking_clocks(self, is_on_time: impl Fn(&BatchFile) -> bool + Send + Sync + 'static) -> Reader {
+        Reader { is_on_time: Arc::new(is_on_time), ..self }
     }
 
     /// Blocks for as long as the disk does. It fails only if the folder cannot be listed.
@@ -97,7 +104,9 @@ impl Reader {
     ) -> io::Result<Found> {
         let mut names = list(&self.folder, &self.tap)?;
         names.retain(|name| {
-            name.standing != Standing::Unfinished && name.from < query.time.end && query.time.start < name.to
+            !matches!(name.standing, Standing::Unfinished | Standing::Mistimed)
+                && name.from < query.time.end
+                && query.time.start < name.to
         });
         names.sort_by_key(|name| name.to);
         let wanted = Wanted::new(query, filter, &self.sharding);
@@ -135,7 +144,9 @@ impl Reader {
         // It may have been answered since it was listed.
         let file = open(name).or_else(|_| open(name.with(Standing::Kept)))?;
         let head = file.head;
-        if head.sharding != self.sharding.digest() {
+        if head.sharding != self.sharding.digest()
+            || (name.standing == Standing::Waiting && !(self.is_on_time)(&file))
+        {
             return Err(FileError::Foreign);
         }
         let shards = wanted.shards_in(&file);

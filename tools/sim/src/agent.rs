@@ -78,7 +78,7 @@ impl World<'_> {
             tap,
             feed: hello.feed,
             started: self.now,
-            disk_job: None,
+            disk_jobs: Default::default(),
             buffer: Some(buffer),
             next_batch,
             capture: self.agent_capture(tap),
@@ -173,7 +173,7 @@ impl World<'_> {
         let replaced_from = buffer.replaced_from();
         replaced_from.into_iter().for_each(|from| buffer.leave_to_other_agent(from));
         let agent = &mut self.agents[index];
-        self.tap_disks[agent.tap].serve(&mut buffer, agent.feed, &mut agent.disk_job, self.now);
+        self.tap_disks[agent.tap].serve(&mut buffer, agent.feed, &mut agent.disk_jobs, self.now);
         while let Some(ack) = buffer.poll_ack() {
             let is_discarded = ack.status == AckStatus::Overlap && buffer.holds_from().is_some();
             if is_discarded && ack.step_start >= self.raft.cluster.lowest_position() {
@@ -283,7 +283,7 @@ impl World<'_> {
             buffer.handle_message(slot, message, self.now);
         }
         let agent = &mut self.agents[index];
-        self.tap_disks[agent.tap].serve(buffer, agent.feed, &mut agent.disk_job, self.now);
+        self.tap_disks[agent.tap].serve(buffer, agent.feed, &mut agent.disk_jobs, self.now);
         let is_narrow = current_time < self.agents[index].narrow_until
             && self.agents[index].narrow_to.is_none_or(|to| to == connection.peer.node);
         let (stream, inbound) = (Stream::Tap(connection.link), &self.hosts[connection.peer.node].inbound);

@@ -223,7 +223,9 @@ impl World<'_> {
                 let mut batches = others.flat_map(|agent| &agent.pushed);
                 batches.any(|batch| batch.to == id.to && batch.from > CaptureTime::ZERO && batch.lossy)
             };
-            let held = disk.has_held.iter().filter(move |(id, _)| id.from >= given_up && !is_replaced(id));
+            let held = disk.has_held.iter().filter(move |(id, _)| {
+                id.from >= given_up && !is_replaced(id) && !disk.came_late.contains(id)
+            });
             held.map(move |&(id, shard)| (tap, self.scenario.layout.floor(id.to - MICROSECOND), shard))
         })
     }

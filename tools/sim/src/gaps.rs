@@ -46,6 +46,9 @@ impl World<'_> {
         for (tap, (old, new)) in before.iter().zip(self.raft.cluster.taps.clone().iter()).enumerate() {
             if new.incarnation > old.incarnation {
                 self.registered[tap] = self.now;
+                let feeds = self.agents.iter().filter(|agent| agent.tap == tap).map(|agent| agent.feed);
+                let earlier = feeds.take_while(|&feed| new.feed.is_some_and(|own| own.id != feed));
+                self.tap_disks[tap].replaced = earlier.collect();
                 self.note_new_run(tap, before);
             }
             if new.given_up > old.given_up {

@@ -113,14 +113,65 @@ fn a_successor_sends_what_its_predecessor_has_left_if_that_dies_in_the_outage() 
             world.run_until(at(90)).unwrap();
             if predecessor_dies {
                 world.stop_agent(0);
-                // The nodes give it 3 s to call, and meanwhile go on without the tap.
-                let span = world.capture_time(at(48))..world.capture_time(at(150));
-                world.missing_from_new_runs.push(Gap { tap: 0, span, give_up_from: Some(at(150)) });
+                let span = world.capture_time(at(48))..world.capture_time(at(56));
+                world.missing_from_new_runs.push(Gap { tap: 0, span, give_up_from: None });
             }
         };
         let scenario = scenario(3, 120, &[]);
         play(&scenario, operate, |world| assert_only_gap(world, u64::from(predecessor_dies) * LAST_SECONDS));
     }
+}
+
+#[test]
+fn a_tap_that_stalls_as_the_nodes_return_marks_nothing() {
+    for (seconds, stall) in [(2, 4), (5, 4), (9, 4), (14, 4), (55, 4), (55, 20)] {
+        let scenario = Scenario {
+            live_buffer_bytes: 1 << 30,
+            ..scenario(6, seconds, &[fault(Kind::TapStall, 20 + seconds, stall)])
+        };
+        play(
+            &scenario,
+            |_| {},
+            |world| {
+                assert_eq!(world.figures.partial_records, 0, "{stall} s after an outage of {seconds} s");
+                assert_only_gap(world, Micros::ZERO);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_tap_that_was_behind_before_an_outage_has_max_lag_after_it() {
+    let stalls = [fault(Kind::TapStall, 8, 20), fault(Kind::TapStall, 80, 15)];
+    play(&scenario(7, 60, &stalls), |_| {}, |world| assert_only_gap(world, Micros::ZERO));
+}
+
+#[test]
+fn an_agent_that_dies_while_it_sends_an_outage_has_max_lag_to_come_back() {
+    let slow = |world: &mut World| {
+        world.tap_disks[0].delay = 400 * MILLISECOND;
+        world.run_until(at(220)).unwrap();
+        world.tap_disks[0].delay = Micros::ZERO;
+    };
+    let scenario = scenario(8, 160, &[fault(Kind::TapRestart, 206, 8)]);
+    play(&scenario, slow, |world| assert_only_gap(world, 8 * SECOND + LAST_SECONDS));
+}
+
+/// See journal/a-taps-grace-after-an-outage.md.
+#[test]
+#[should_panic(expected = "its outage is refused")]
+fn an_agent_that_comes_a_minute_after_the_nodes_has_its_outage_counted() {
+    play(
+        &scenario(9, 60, &[fault(Kind::TapRestart, 70, 70)]),
+        |_| {},
+        |world| {
+            let spooled = world.agents.iter().flat_map(|agent| &agent.acks);
+            let before = world.capture_time(at(60));
+            let mut spooled =
+                spooled.filter(|ack| ack.status != AckStatus::Counted && ack.step_start < before);
+            assert!(spooled.next().is_none(), "its outage is refused");
+        },
+    );
 }
 
 #[test]

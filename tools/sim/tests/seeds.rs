@@ -192,7 +192,6 @@ fn a_minutes_loss_is_booked_rightly_after_a_very_late_tap() {
 }
 
 #[test]
-#[should_panic(expected = "sightings, not")]
 fn what_a_stalled_agent_has_on_its_disk_is_sent_by_the_one_that_replaces_it_in_an_outage() {
     check([843_160].into_iter());
 }
@@ -204,7 +203,6 @@ fn late_packets_go_to_the_right_one_of_two_connections_on_a_key() {
 }
 
 #[test]
-#[should_panic(expected = "NeedlessGiveUp")]
 fn no_tap_is_given_up_just_after_it_has_registered() {
     check([1_844_236].into_iter());
 }

@@ -112,7 +112,7 @@ impl Leaves {
         let mut lost = |reach| *known.entry(reach).or_insert_with(|| moment.overdue_by(reach, first));
         self.note_shared_lags(moment, &taps, &mut lost);
         let has_lost_time = |&&Awaited { id, tap, reach, has_ended }: &&Awaited| {
-            if !(can_judge || self.is_behind(id)) {
+            if !(can_judge || self.is_behind(id)) || lags.excuses(id.into(), now) {
                 return false;
             }
             let silence = lags.silence(id.into(), now);

@@ -7,19 +7,19 @@ use crosstap_cluster::node::LinkId;
 use crosstap_feed::{LiveFeed, PipeRounds};
 use crosstap_protocol::clock::ClusterClock;
 use crosstap_protocol::messages::{ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Ack, DiskJob, TapBuffer};
+use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
 use crosstap_slice::Batch;
 use crosstap_timing::{CaptureTime, SteadyTime};
 
 use crate::parts::event::ProcessId;
+use crate::parts::tap_disk::DiskJobs;
 use crate::scenario::CaptureFault;
 
 pub struct Agent {
     pub tap: usize,
     pub feed: u64,
     pub started: SteadyTime,
-    /// What its disk is doing, and since when.
-    pub disk_job: Option<(SteadyTime, DiskJob)>,
+    pub disk_jobs: DiskJobs,
     /// `None` once the agent has exited or was killed.
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.

@@ -5,6 +5,7 @@
 //! what it hears; the leader decides (`controller/tap_monitor.rs`).
 
 mod holds;
+mod outage;
 #[cfg(test)]
 mod tests;
 mod transit;
@@ -25,6 +26,7 @@ use crosstap_timing::{
     RECONNECT, RUN_ON, SILENT, SteadyTime, WallTime,
 };
 use holds::Holds;
+use outage::Outage;
 use transit::Transit;
 
 /// A review adds at most one pass, so these cover over an hour.
@@ -47,6 +49,7 @@ pub(crate) struct LagTracker {
     in_touch_at: Option<SteadyTime>,
     /// The last time for which this node was paused or cut off for longer than an election takes.
     absence: Range<SteadyTime>,
+    outage: Outage,
     /// The present in capture time. It runs on by itself while no tap is heard.
     present: Option<HeardTime>,
     /// Whether `present` has been set by a watermark that came since the node woke.
@@ -88,6 +91,7 @@ struct Pass {
 #[derive(Default)]
 pub(crate) struct TapLag {
     declared_version: u64,
+    incarnation: u32,
     last: Option<Heartbeat>,
     heard_at: SteadyTime,
     /// When part of a long message last arrived. On a full link, heartbeats wait behind it for seconds.
@@ -175,6 +179,7 @@ impl LagTracker {
             out_of_touch_at: SteadyTime::ZERO,
             in_touch_at: None,
             absence: SteadyTime::ZERO..SteadyTime::ZERO,
+            outage: Outage::default(),
             present: None,
             is_present_fresh: false,
             passes,
@@ -216,6 +221,10 @@ impl LagTracker {
         for (lag, tap) in self.taps.iter_mut().zip(cluster.taps.iter()) {
             if lag.declared_version != tap.declared_version {
                 *lag = TapLag { declared_version: tap.declared_version, heard_at: now, ..TapLag::default() };
+            }
+            // That the earlier agent has died says nothing of this one.
+            if std::mem::replace(&mut lag.incarnation, tap.incarnation) != tap.incarnation {
+                (lag.hung_up, lag.closed_by_agent) = (false, false);
             }
             lag.holds.follow(cluster, tap, lag.is_given_up, is_settled, now);
         }
@@ -410,6 +419,7 @@ impl LagTracker {
         }
         self.least_lag = self.least_lag.into_iter().chain(dates.least_lag).min();
         self.held.extend(dates.held);
+        self.outage.ran_until = self.outage.ran_until.max(dates.present);
         self.taps.iter_mut().for_each(|lag| lag.holds.inherit(dates.sealed));
     }
 
@@ -539,7 +549,7 @@ impl LagTracker {
     fn report(&mut self, tap: &Tap, id: usize, position: CaptureTime, now: SteadyTime) -> Option<LagReport> {
         let silence = self.silence(id, now);
         let silent = if tap.feed.is_some() && silence > SILENT { silence } else { Micros::ZERO };
-        let is_settled = self.is_settled(now);
+        let is_settled = self.is_settled(now) && !self.awaits_all_taps(now);
         let mut report = LagReport {
             tap: id as TapId,
             silent,
@@ -569,7 +579,8 @@ impl LagTracker {
                 is_settled && behind > self.max_lag + unwatched
             };
             report.is_unsure = is_far_behind && is_settled && !is_overdue;
-            report.hung_up = lag.hung_up && is_away && !is_overdue;
+            // A dead agent's next one can send a backlog from the disk, and its records are late anyway.
+            report.hung_up = lag.hung_up && is_away && !is_overdue && !self.outage.is_catching_up;
             if is_overdue || report.hung_up && lag.closed_by_agent {
                 report.give_up = present_time;
             }

@@ -3,19 +3,23 @@
 //! No lock guards them. They belong to the agent that the cluster has welcomed last, since that fences all others.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SteadyTime};
 
-use super::{BatchId, BatchRead, DiskJob, Note, Running, Stored};
+use super::{BatchId, BatchList, HUNG_AFTER, Note, RETRY_AFTER, ReadJob, Reading, Stored, Stray};
 use crate::spans::Spans;
-use crate::tap_buffer::{Ack, AckStatus, TapBuffer};
+use crate::tap_buffer::{AckStatus, TapBuffer};
 
 /// A tap goes on without the list after this long. If the cluster has a backlog, it counts from the list's last progress.
 const LIST_WAIT: Micros = Micros::from_secs(10);
 /// A cluster that trails by this much has been away. That is more than `LIST_WAIT` and a commit.
 const BACKLOG: Micros = Micros::from_secs(20);
+/// How long a listing that fails may hold up a punctual cluster. A stall of this length marks no record.
+const FAILED_LIST_WAIT: Micros = Micros::from_secs(2);
 
-/// The disk is listed twice: at the start, which warms it up during an outage, and once the feed is welcomed.
+/// The disk is listed at the start, which warms it up during an outage, and once the feed is welcomed. It is listed again until
+/// that meets no I/O error.
 #[derive(Default)]
 pub(super) struct Inheritance {
     /// Since when it could have sent, or the list's last progress.
@@ -23,23 +27,12 @@ pub(super) struct Inheritance {
     /// Set during a listing: whether that began after the welcome.
     is_final: Option<bool>,
     has_listed: bool,
+    failing_since: Option<SteadyTime>,
+    retry_at: SteadyTime,
+    /// What it has dealt with.
+    found: BTreeSet<BatchId>,
     /// The tap has gone on, so all that it finds goes to the spool.
     pub is_late: bool,
-}
-
-/// A waiting batch that this feed does not send. It goes to the spool.
-pub(super) struct Stray {
-    pub id: BatchId,
-    /// Those that have yet to be read.
-    pub shards: Vec<u16>,
-    /// It stays until every shard has committed this. Its own agent may still be running, and take the tap back.
-    pub stays_until: CaptureTime,
-}
-
-impl Stray {
-    pub fn empty(id: BatchId) -> Stray {
-        Stray { id, shards: Vec::new(), stays_until: CaptureTime::ZERO }
-    }
 }
 
 impl TapBuffer {
@@ -51,39 +44,42 @@ impl TapBuffer {
         }
     }
 
-    /// Whether no node has ever welcomed it, and none is in reach.
-    pub(super) fn has_begun_in_outage(&self) -> bool {
-        self.sessions.iter().all(Option::is_none)
-            && self.disk.inheritance.as_ref().is_some_and(|own| own.ready_at.is_none())
-    }
-
     /// Whether the shards should wait for this tap's list. If they are punctual, they are past most of it.
     pub(in crate::tap_buffer) fn is_cluster_behind(&self) -> bool {
         self.committed() + BACKLOG < self.captured
     }
 
-    pub(super) fn poll_list(&mut self, now: SteadyTime) -> Option<DiskJob> {
+    pub(super) fn poll_list(&mut self, now: SteadyTime) -> Option<ReadJob> {
         self.review_inheritance(now);
-        let own = self.disk.inheritance.as_mut().filter(|own| own.ready_at.is_some() || !own.has_listed)?;
+        let is_due =
+            |own: &&mut Inheritance| (own.ready_at.is_some() || !own.has_listed) && now >= own.retry_at;
+        let own = self.disk.inheritance.as_mut().filter(is_due)?;
         own.is_final.get_or_insert(own.ready_at.is_some());
-        self.disk.running = Some(Running::List);
-        Some(DiskJob::List)
+        self.disk.reading = Some(Reading::List);
+        Some(ReadJob::List)
     }
 
-    /// `None` if the list is not complete yet. Its batches must have this feed's sharding and step.
-    /// Returns how many of them have come too late to be sent.
-    pub fn handle_listed(&mut self, left: Option<Vec<(BatchId, Note)>>, now: SteadyTime) -> usize {
-        assert!(matches!(self.disk.running.take(), Some(Running::List)), "no list was asked for");
+    /// `None` if the listing has not ended yet. Returns how many batches have come too late to be sent.
+    pub fn handle_listed(&mut self, list: Option<BatchList>, now: SteadyTime) -> usize {
+        assert!(matches!(self.disk.reading.take(), Some(Reading::List)), "no list was asked for");
         let is_behind = self.is_cluster_behind();
         let own = self.disk.inheritance.as_mut().expect("it has asked for the list");
         own.ready_at = own.ready_at.map(|since| if is_behind { now } else { since });
-        let Some(left) = left else { return 0 };
+        let Some(BatchList { batches: mut left, has_failed }) = list else { return 0 };
         own.has_listed = true;
         if own.is_final.take() != Some(true) {
             return 0;
         }
-        let (is_late, count) = (own.is_late, left.len());
-        self.disk.inheritance = None;
+        if has_failed {
+            own.retry_at = now + if own.is_late { LIST_WAIT } else { RETRY_AFTER };
+            let patience = if is_behind { HUNG_AFTER } else { FAILED_LIST_WAIT };
+            if !own.is_late && now < *own.failing_since.get_or_insert(now) + patience {
+                return 0;
+            }
+        }
+        left.retain(|&(id, _)| own.found.insert(id));
+        let (is_late, count) = (std::mem::replace(&mut own.is_late, true), left.len());
+        self.disk.inheritance.take_if(|_| !has_failed);
         self.send_heartbeats();
         if count > 0 {
             self.inherit(left, is_late);
@@ -107,15 +103,16 @@ impl TapBuffer {
             let is_awaited = |shard: usize| !may_send(&note) || answered[shard] < id.to;
             let shards = (0..).zip(note.shards().take(self.queues.len()));
             let shards = shards.filter(|&(shard, own)| !own.is_settled && is_awaited(shard));
+            let (mut stray, is_on_time) = (Stray::empty(id), self.is_on_time(&note));
+            (stray.is_doubtful, stray.release.is_mistimed) = (true, !is_on_time);
             if !may_send(&note) || id.to > began || last.is_some_and(|last| id.from < last.to) {
-                let shards = shards.map(|(shard, _)| shard as u16).collect();
+                stray.add_shards(shards.map(|(shard, _)| shard as u16));
                 // No running agent needs a file from the future.
-                let stays_until = id.to.min(self.captured + MINUTE);
-                self.disk.strays.push_back(Stray { id, shards, stays_until });
+                stray.stays_until = id.to.min(self.captured + MINUTE);
+                self.disk.strays.push_back(stray);
                 continue;
             }
             let is_seam = last.replace(id).is_some_and(|last| last.feed != id.feed);
-            let is_on_time = self.is_on_time(&note);
             for (shard, own) in shards {
                 self.queues[shard].away.insert(id.from..id.to);
                 if is_on_time {
@@ -124,7 +121,7 @@ impl TapBuffer {
                 }
             }
             note.earlier_gap.iter().for_each(|gap| earlier_gaps.insert(gap.clone()));
-            self.adopt(id, note);
+            self.adopt(stray, note);
         }
         let Some(BatchId { to: until, .. }) = last else { return };
         for (queue, sound) in self.queues.iter_mut().zip(sound) {
@@ -167,9 +164,9 @@ impl TapBuffer {
         }
         self.release_overlap(from..to, false);
         if self.disk.stored.contains_key(&to) {
-            let id = self.forget_stored(to, AckStatus::Overlap);
-            self.disk.strays.push_front(Stray::empty(id));
+            self.forget_stored(to, AckStatus::Overlap);
         }
+        self.void_write(|id| id.to == to);
         if self.disk.unwritten.front().is_some_and(|own| own.batch.to == to) {
             self.disk.pop_unwritten();
         }
@@ -177,44 +174,29 @@ impl TapBuffer {
     }
 
     /// Whether its agent's clock was checked, or is the one that this agent has checked.
-    fn is_on_time(&self, note: &Note) -> bool {
+    pub fn is_on_time(&self, note: &Note) -> bool {
         let own = self.boot_time;
         note.guessed.is_none_or(|guessed| {
-            guessed.host == own.host && guessed.at.abs_diff(own.at) <= self.hello.max_skew
+            !self.is_provisional
+                && guessed.host == own.host
+                && guessed.at.abs_diff(own.at) <= self.hello.max_skew
         })
     }
 
-    fn adopt(&mut self, id: BatchId, note: Note) {
+    fn adopt(&mut self, remains: Stray, note: Note) {
+        let id = remains.release.id;
         for queue in &mut self.queues {
             note.tunnels.iter().for_each(|span| queue.tunnels.insert(span.clone()));
             note.lost_directions.iter().for_each(|lost| queue.add_lost_direction(lost.clone(), id.to));
             queue.clock_moves.extend(note.clock_moves.iter().cloned());
         }
-        self.disk.stored.insert(id.to, Stored { id, away_packets: note.packets, away_bytes: note.bytes });
+        self.disk.stored.insert(
+            id.to,
+            Stored { away_packets: note.packets, away_bytes: note.bytes, remains, ..Stored::new(id) },
+        );
         self.disk.away_bytes += note.bytes;
         self.disk.inherited_packets += note.packets;
         self.counters.read += note.packets;
         self.counters.pending += note.packets;
-    }
-
-    pub(super) fn pop_stray(&mut self, is_wanted: impl Fn(&Stray) -> bool) -> Option<Stray> {
-        self.disk.strays.front().filter(|stray| is_wanted(stray) && stray.stays_until <= self.committed())?;
-        self.disk.strays.pop_front()
-    }
-
-    pub(super) fn poll_stray(&mut self) -> Option<DiskJob> {
-        let stray = self.pop_stray(|stray| !stray.shards.is_empty())?;
-        let job = DiskJob::Read { id: stray.id, shards: stray.shards.clone() };
-        self.disk.running = Some(Running::Stray(stray));
-        Some(job)
-    }
-
-    /// Its own are in the books already, and other agents' never are.
-    pub(super) fn handle_stray(&mut self, Stray { id, .. }: Stray, read: Option<BatchRead>) {
-        let (step_start, is_doubtful) = (self.step_of(id.to - MICROSECOND), id.feed != self.hello.feed);
-        let status = if is_doubtful { AckStatus::Overlap } else { AckStatus::Dropped };
-        let slices = read.into_iter().flat_map(|read| read.slices);
-        self.acks.extend(slices.map(|slice| Ack { step_start, slice, status, is_doubtful }));
-        self.disk.strays.push_front(Stray::empty(id));
     }
 }

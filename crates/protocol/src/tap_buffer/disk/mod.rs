@@ -1,25 +1,31 @@
 //! The buffer's use of the tap's disk: which batches go there, which slices leave memory, and when they come back.
 //!
-//! The driver does one [`DiskJob`] at a time, on a thread that nothing waits for. Exactly-once needs nothing new: a shard
-//! takes a tap's time only in order and only once, wherever a slice has been meanwhile. A disk that is too slow to read
-//! makes the tap lag, as a narrow link does.
+//! The driver does one [`ReadJob`] and one [`WriteJob`] at a time, on threads that nothing waits for. Exactly-once needs nothing
+//! new: a shard takes a tap's time only in order and only once, wherever a slice has been meanwhile. A disk that is too slow to
+//! read makes the tap lag, as a narrow link does.
 
 mod inheritance;
+mod jobs;
 mod note;
+mod noting;
 mod paging;
+mod release;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use crosstap_slice::{Batch, Slice};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, SteadyTime};
-use inheritance::{Inheritance, Stray};
+use inheritance::Inheritance;
+pub use jobs::{BatchId, BatchList, BatchRead, BatchWrite, ReadFault, ReadJob, Release, WriteJob};
 pub use note::{BootTime, Note};
+use release::Stray;
 
-use super::{AckStatus, ShardQueue, TapBuffer, cost_bytes};
+use super::{ShardQueue, TapBuffer, cost_bytes};
 
 /// A batch is written once it has waited so long for an answer. A commit at full load takes less.
 const WRITE_AFTER: Micros = Micros::from_secs(5);
-/// If one job takes this long, the tap goes on without what only the disk has. The default `max-lag` is a little longer.
+/// If a read takes this long, or reads fail for so long, the tap goes on without what only the disk has. The default `max-lag` is a little longer.
 const HUNG_AFTER: Micros = Micros::from_secs(20);
 const RETRY_AFTER: Micros = SECOND;
 /// Slices that only wait to be kept may take this much, and no more than half of the buffer's size. It is 10 s of a full tap.
@@ -34,49 +40,6 @@ pub struct DiskUse {
     pub keeps: bool,
 }
 
-/// Names a batch on the disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BatchId {
-    pub from: CaptureTime,
-    pub to: CaptureTime,
-    pub feed: u64,
-}
-
-#[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "one job runs at a time")]
-pub enum DiskJob {
-    /// Go on finding the waiting batches of the tap's other feeds, or begin anew if the last list was complete. Answer
-    /// within a moment, with [`TapBuffer::handle_listed`].
-    List,
-    /// Store it, so that it outlasts a power cut. Answer with [`TapBuffer::handle_written`].
-    Write(BatchWrite),
-    /// Answer with [`TapBuffer::handle_read`]. The shards are in order, and some may have no slice.
-    Read { id: BatchId, shards: Vec<u16> },
-    /// It no longer waits, and is deleted or kept. This needs no answer, and may be lost.
-    Release(BatchId),
-}
-
-#[derive(Debug)]
-pub struct BatchWrite {
-    pub id: BatchId,
-    pub lossy: bool,
-    /// See [`Batch::earlier_gap`].
-    pub earlier_gap: Option<std::ops::Range<CaptureTime>>,
-    /// Whether `slices` are all that the batch had.
-    pub is_whole: bool,
-    /// `None` if it waits for nothing, and is only to be kept.
-    pub note: Option<Note>,
-    pub slices: Vec<Slice>,
-}
-
-/// What the disk has of the shards that were asked for.
-#[derive(Debug, Default)]
-pub struct BatchRead {
-    pub slices: Vec<Slice>,
-    /// The shard and the packets of each slice that could not be read.
-    pub damaged: Vec<(u16, u32)>,
-}
-
 #[derive(Default)]
 pub(super) struct Disk {
     usage: DiskUse,
@@ -84,6 +47,10 @@ pub(super) struct Disk {
     unwritten: VecDeque<Unwritten>,
     /// The cost of their slices.
     queued_bytes: u64,
+    /// Late gaps that the kept packets do not show yet, each with the end of the batch that has brought it.
+    unmarked: Vec<(CaptureTime, Range<CaptureTime>)>,
+    /// The batches up to here were yet to be written when the last write failed.
+    failed_until: CaptureTime,
     /// Slices before this may be in a file that a later agent sends, so they cannot be called dropped.
     pub written_until: CaptureTime,
     /// The waiting batches that this feed sends, by their ends.
@@ -95,12 +62,17 @@ pub(super) struct Disk {
     /// `None` once it is settled.
     inheritance: Option<Inheritance>,
     inherited_packets: u64,
+    /// All slices from here on are counted or pending.
+    uncounted_until: CaptureTime,
     strays: VecDeque<Stray>,
-    running: Option<Running>,
-    began_at: SteadyTime,
-    /// Reads and writes take turns.
-    reads_next: bool,
-    retry_at: SteadyTime,
+    reading: Option<Reading>,
+    read_began_at: SteadyTime,
+    /// From the first to the latest of the reads that have failed in a row.
+    failed_reads: Option<Range<SteadyTime>>,
+    writing: Option<Writing>,
+    /// Writes and releases take turns.
+    writes_next: bool,
+    write_retry_at: SteadyTime,
     is_flushing: bool,
 }
 
@@ -116,27 +88,65 @@ struct Stored {
     /// Of its slices that are only on the disk.
     away_packets: u64,
     away_bytes: u64,
+    retry_at: SteadyTime,
+    /// What there will be to do for it once the shards are past it.
+    remains: Stray,
 }
 
-enum Running {
+impl Stored {
+    fn new(id: BatchId) -> Stored {
+        Stored { id, away_packets: 0, away_bytes: 0, retry_at: SteadyTime::ZERO, remains: Stray::empty(id) }
+    }
+}
+
+enum Reading {
     List,
-    Write {
+    Batch { id: BatchId, shards: Vec<u16> },
+    Stray(Stray),
+}
+
+impl Reading {
+    fn id(&self) -> Option<BatchId> {
+        match self {
+            Reading::List => None,
+            Reading::Batch { id, .. } => Some(*id),
+            Reading::Stray(stray) => Some(stray.release.id),
+        }
+    }
+}
+
+#[allow(clippy::large_enum_variant, reason = "there is only one")]
+enum Writing {
+    Batch {
         unwritten: Unwritten,
         is_waiting: bool,
     },
-    /// A write of a batch that has since turned out to be on a wrong clock.
-    VoidWrite(BatchId),
-    Read {
-        id: BatchId,
-        shards: Vec<u16>,
-    },
-    Stray(Stray),
+    /// A write of a batch that has since turned out not to be this feed's to send.
+    Void(Stray),
+    Release(Stray),
 }
 
 impl Disk {
     /// Whether nothing may be sent yet, since an earlier agent's batches would have to go first.
     pub fn awaits_inheritance(&self) -> bool {
         self.inheritance.as_ref().is_some_and(|own| !own.is_late)
+    }
+
+    /// Call it for each slice that is not counted.
+    pub fn note_uncounted(&mut self, step_start: CaptureTime) {
+        self.uncounted_until = self.uncounted_until.max(step_start + MICROSECOND);
+    }
+
+    /// The start of the oldest file that may have the only copy of a slice that was not counted.
+    fn unspooled_from(&self) -> CaptureTime {
+        if self.inheritance.is_some() {
+            return CaptureTime::ZERO;
+        }
+        let stored =
+            self.stored.values().next().map(|stored| stored.id).filter(|id| id.from < self.uncounted_until);
+        let read = self.reading.as_ref().and_then(Reading::id);
+        let ids = self.strays.iter().map(|stray| stray.release.id).chain(stored).chain(read);
+        ids.map(|id| id.from).min().unwrap_or(CaptureTime::MAX)
     }
 
     fn pop_unwritten(&mut self) -> Option<Unwritten> {
@@ -162,7 +172,7 @@ impl TapBuffer {
         !(self.disk.stored.is_empty() && self.disk.strays.is_empty()) || self.disk.awaits_inheritance()
     }
 
-    /// Whether it will ask for a [list](DiskJob::List) again.
+    /// Whether it will ask for a [list](ReadJob::List) again.
     pub fn is_listing(&self) -> bool {
         self.disk.inheritance.is_some()
     }
@@ -172,14 +182,28 @@ impl TapBuffer {
         !(self.disk.stored.is_empty() || self.is_welcome_anywhere())
     }
 
+    /// Whether the disk has refused a batch that still needs it.
+    pub fn is_store_failing(&self) -> bool {
+        let next = match &self.disk.writing {
+            Some(Writing::Batch { unwritten, .. }) => Some(unwritten),
+            _ => self.disk.unwritten.front(),
+        };
+        next.is_some_and(|next| next.batch.to <= self.disk.failed_until)
+    }
+
+    /// Gaps in the time of kept packets that their files do not show yet.
+    pub fn unmarked_gaps(&self) -> impl Iterator<Item = Range<CaptureTime>> {
+        self.disk.unmarked.iter().map(|(_, gap)| gap.clone())
+    }
+
     /// The packets that it has taken over from earlier agents. The driver adds them to `read`.
     pub fn inherited_packets(&self) -> u64 {
         self.disk.inherited_packets
     }
 
-    /// From now on all that waits is written at once. Call it at the agent's end, and do the jobs until there is none.
+    /// From now on all that waits is written at once. Call it at the agent's end, and do the write jobs until there is none.
     pub fn flush_to_disk(&mut self) {
-        (self.disk.is_flushing, self.disk.retry_at) = (true, SteadyTime::ZERO);
+        (self.disk.is_flushing, self.disk.write_retry_at) = (true, SteadyTime::ZERO);
     }
 
     /// The slices that have no ack and are not on the disk, each with the start of its step.
@@ -187,54 +211,66 @@ impl TapBuffer {
         self.unacked().filter(|(step_start, _)| self.stored_at(*step_start).is_none())
     }
 
-    /// The next job, once the last has been answered. Ask after any input, and several times a second.
-    /// `is_spool_idle` says that all acks so far have been dealt with, so that a file may go or yield more.
-    pub fn poll_disk(&mut self, is_spool_idle: bool, now: SteadyTime) -> Option<DiskJob> {
-        if self.disk.running.is_some() {
+    /// The next read job, once the last has been answered. Ask after any input, and every second.
+    /// `is_spool_idle` says that all acks so far have been dealt with, so that a file may yield more.
+    pub fn poll_read_job(&mut self, is_spool_idle: bool, now: SteadyTime) -> Option<ReadJob> {
+        if self.disk.reading.is_some() {
             return None;
         }
-        self.disk.began_at = now;
-        if is_spool_idle && let Some(id) = self.poll_release() {
-            return Some(DiskJob::Release(id));
-        }
-        if self.disk.is_flushing {
-            return self.poll_write(now);
-        }
-        let read = |buffer: &mut TapBuffer| buffer.poll_read(is_spool_idle).or_else(|| buffer.poll_list(now));
-        self.disk.reads_next ^= true;
-        if self.disk.reads_next {
-            read(self).or_else(|| self.poll_write(now))
-        } else {
-            self.poll_write(now).or_else(|| read(self))
-        }
+        self.disk.read_began_at = now;
+        self.poll_read(is_spool_idle, now)
+            .or_else(|| is_spool_idle.then(|| self.poll_stray(now))?)
+            .or_else(|| self.poll_list(now))
     }
 
-    /// If it was not stored, it must have left no file.
-    pub fn handle_written(&mut self, is_stored: bool, now: SteadyTime) {
-        match self.disk.running.take() {
-            Some(Running::Write { unwritten, is_waiting }) if is_stored => {
+    /// Likewise for a write job. A file goes only while the spool is idle. Answer with [`handle_written`](Self::handle_written).
+    pub fn poll_write_job(&mut self, is_spool_idle: bool, now: SteadyTime) -> Option<WriteJob> {
+        if self.disk.writing.is_some() {
+            return None;
+        }
+        let write = |buffer: &mut TapBuffer| buffer.poll_write(now).map(WriteJob::Write);
+        let release =
+            |buffer: &mut TapBuffer| is_spool_idle.then(|| buffer.poll_release(now))?.map(WriteJob::Release);
+        let job = match self.disk.writes_next {
+            true => write(self).or_else(|| release(self)),
+            false => release(self).or_else(|| write(self)),
+        }?;
+        self.disk.writes_next = matches!(job, WriteJob::Release(_));
+        Some(job)
+    }
+
+    /// A write that is not done must have left no file.
+    pub fn handle_written(&mut self, is_done: bool, now: SteadyTime) {
+        let disk = &mut self.disk;
+        match disk.writing.take().expect("a write job was running") {
+            Writing::Batch { unwritten, is_waiting } if is_done => {
+                disk.failed_until = CaptureTime::ZERO;
+                disk.unmarked.retain(|&(told_by, _)| told_by > unwritten.batch.to);
                 let id = self.id_of(&unwritten.batch);
                 if is_waiting {
-                    self.disk.stored.insert(id.to, Stored { id, away_packets: 0, away_bytes: 0 });
+                    self.disk.stored.insert(id.to, Stored::new(id));
                     self.disk.resident.insert(id.to);
                     self.evict();
                 }
             }
-            Some(Running::Write { unwritten, .. }) => {
-                self.disk.written_until = self.disk.written_until.min(unwritten.batch.from);
-                self.disk.retry_at = if self.disk.is_flushing { SteadyTime::MAX } else { now + RETRY_AFTER };
-                self.disk.queued_bytes += unwritten.bytes();
-                self.disk.unwritten.push_front(unwritten);
+            Writing::Batch { unwritten, .. } => {
+                disk.written_until = disk.written_until.min(unwritten.batch.from);
+                disk.write_retry_at = if disk.is_flushing { SteadyTime::MAX } else { now + RETRY_AFTER };
+                disk.failed_until = self.captured;
+                disk.queued_bytes += unwritten.bytes();
+                disk.unwritten.push_front(unwritten);
             }
-            Some(Running::VoidWrite(id)) => self.disk.strays.extend(is_stored.then(|| Stray::empty(id))),
-            _ => panic!("no write was running"),
+            Writing::Void(stray) => disk.strays.extend(is_done.then_some(stray)),
+            // The tap's next agent finds what an ending one cannot remove.
+            Writing::Release(_) if is_done || disk.is_flushing => {}
+            Writing::Release(stray) => disk.strays.push_back(stray.put_off(now)),
         }
     }
 
     /// Call it once the batch's gaps are noted, and before its slices are queued.
     pub(super) fn note_for_disk(&mut self, batch: &Batch, now: SteadyTime) {
         self.review_inheritance(now);
-        let hangs = self.disk.running.is_some() && now >= self.disk.began_at + HUNG_AFTER;
+        let hangs = self.disk.reading.is_some() && now >= self.disk.read_began_at + HUNG_AFTER;
         if hangs && !self.disk.awaits_inheritance() {
             self.queues.iter_mut().filter(|queue| queue.route.is_some()).for_each(ShardQueue::skip_away);
         }
@@ -243,6 +279,7 @@ impl TapBuffer {
         if !(waits || keeps) || from >= batch.to {
             return;
         }
+        disk.unmarked.extend(batch.earlier_gap.clone().filter(|_| keeps).map(|gap| (batch.to, gap)));
         let mut copy = Batch { from, ..batch.clone() };
         copy.slices = if keeps { copy.slices } else { Vec::new() };
         let unwritten = Unwritten { batch: copy, slice_count: batch.slices.len(), pushed_at: now };
@@ -275,7 +312,7 @@ impl TapBuffer {
         self.disk.usage.waits && !is_delivered && !is_fenced && self.committed() < to.min(self.left_from)
     }
 
-    fn poll_write(&mut self, now: SteadyTime) -> Option<DiskJob> {
+    fn poll_write(&mut self, now: SteadyTime) -> Option<BatchWrite> {
         self.forget_needless_writes();
         let (disk, next) = (&self.disk, self.disk.unwritten.front()?);
         let is_due = disk.usage.keeps
@@ -283,14 +320,22 @@ impl TapBuffer {
             || now >= next.pushed_at + WRITE_AFTER
             || self.held_bytes > self.capacity.bytes / 2
             || self.is_in_outage()
-            || self.has_begun_in_outage();
+            || self.sessions.iter().all(Option::is_none);
         // After a clock was set back, a new file could get the name of one that is yet to be spooled.
-        let has_namesake = disk.strays.iter().any(|stray| stray.id == self.id_of(&next.batch));
-        if !is_due || has_namesake || now < disk.retry_at {
+        let mut others = disk
+            .strays
+            .iter()
+            .map(|stray| stray.release.id)
+            .chain(disk.reading.as_ref().and_then(Reading::id));
+        let has_namesake = others.any(|id| id == self.id_of(&next.batch));
+        // Only a waiting file says that its clock has not been checked.
+        let is_waiting = self.waits_on_disk(next.batch.to);
+        if !is_due || has_namesake || now < disk.write_retry_at || (self.is_provisional && !is_waiting) {
             return None;
         }
         let unwritten = self.disk.pop_unwritten()?;
-        let (batch, is_waiting) = (&unwritten.batch, self.waits_on_disk(unwritten.batch.to));
+        let batch = &unwritten.batch;
+        let unmarked = self.disk.unmarked.iter().filter(|&&(told_by, _)| told_by <= batch.to);
         let step_start = self.step_of(batch.to - MICROSECOND);
         let slices = match batch.slices.is_empty() {
             true => self.queues.iter().filter_map(|queue| queue.slice_at(step_start)).cloned().collect(),
@@ -299,7 +344,7 @@ impl TapBuffer {
         let write = BatchWrite {
             id: self.id_of(batch),
             lossy: batch.lossy,
-            earlier_gap: batch.earlier_gap.clone(),
+            earlier_gaps: unmarked.map(|(_, gap)| gap.clone()).collect(),
             is_whole: slices.len() == unwritten.slice_count,
             note: is_waiting.then(|| self.note_on(batch, &slices)),
             slices,
@@ -307,53 +352,8 @@ impl TapBuffer {
         if is_waiting {
             self.disk.written_until = batch.to;
         }
-        self.disk.running = Some(Running::Write { unwritten, is_waiting });
-        Some(DiskJob::Write(write))
-    }
-
-    fn poll_release(&mut self) -> Option<BatchId> {
-        if let Some(stray) = self.pop_stray(|stray| stray.shards.is_empty()) {
-            return Some(stray.id);
-        }
-        let first = *self.disk.stored.first_key_value()?.0;
-        let answered =
-            self.queues.iter().filter_map(ShardQueue::oldest_anywhere).fold(self.committed(), Ord::min);
-        // What is left of it had been answered to the agent that wrote it.
-        (first <= answered).then(|| self.forget_stored(first, AckStatus::Overlap))
-    }
-
-    /// Takes a batch out of `stored`. Its packets that are only on the disk get this status.
-    fn forget_stored(&mut self, to: CaptureTime, status: AckStatus) -> BatchId {
-        let Stored { id, away_packets, away_bytes } = self.disk.stored.remove(&to).expect("it is stored");
-        self.disk.resident.remove(&to);
-        self.disk.away_bytes -= away_bytes;
-        self.count_answer(self.step_of(to - MICROSECOND), away_packets, status);
-        self.queues.iter_mut().for_each(|queue| queue.away.remove(id.from..id.to));
-        id
-    }
-
-    /// The files from `from` on are not needed, since the tap's other agent delivers that time.
-    pub(super) fn leave_stored(&mut self, from: CaptureTime) {
-        self.left_from = from;
-        let left = self.disk.stored.values().filter(|stored| stored.id.from >= from);
-        for to in Vec::from_iter(left.map(|stored| stored.id.to)) {
-            let id = self.forget_stored(to, AckStatus::Overlap);
-            self.disk.strays.push_front(Stray::empty(id));
-        }
-    }
-
-    /// All batches so far were on a wrong clock. What only the disk has goes to the spool.
-    pub(super) fn void_stored(&mut self) {
-        while let Some((&to, stored)) = self.disk.stored.first_key_value() {
-            let shards = self.shards_where(|queue| queue.away.contains(stored.id.to - MICROSECOND));
-            let id = self.forget_stored(to, AckStatus::Dropped);
-            self.disk.strays.push_back(Stray { shards, ..Stray::empty(id) });
-        }
-        if let Some(Running::Write { unwritten, .. }) = &self.disk.running {
-            self.disk.running = Some(Running::VoidWrite(self.id_of(&unwritten.batch)));
-        }
-        self.disk.unwritten.clear();
-        (self.disk.queued_bytes, self.disk.written_until) = (0, CaptureTime::ZERO);
+        self.disk.writing = Some(Writing::Batch { unwritten, is_waiting });
+        Some(write)
     }
 
     fn stored_at(&self, time: CaptureTime) -> Option<&Stored> {

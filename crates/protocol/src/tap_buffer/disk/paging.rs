@@ -7,9 +7,9 @@
 //!
 //! A slice that has been sent stays until its answer. So one that the disk loses is in no record.
 
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
-use super::{BatchId, BatchRead, DiskJob, Running};
+use super::{BatchId, BatchRead, HUNG_AFTER, RETRY_AFTER, ReadFault, ReadJob, Reading};
 use crate::ids::ShardId;
 use crate::tap_buffer::{AckStatus, ShardQueue, TapBuffer, cost_bytes};
 
@@ -59,9 +59,9 @@ impl TapBuffer {
     }
 
     /// What is about to be sent comes first. Then comes what only has to be spooled, since its shard is past it.
-    pub(super) fn poll_read(&mut self, is_spool_idle: bool) -> Option<DiskJob> {
+    pub(super) fn poll_read(&mut self, is_spool_idle: bool, now: SteadyTime) -> Option<ReadJob> {
         if self.disk.stored.is_empty() {
-            return is_spool_idle.then(|| self.poll_stray())?;
+            return None;
         }
         let (ahead, is_short) = (self.read_ahead(), self.is_memory_short());
         let to_send = |queue: &ShardQueue| {
@@ -71,14 +71,16 @@ impl TapBuffer {
         let to_spool = |queue: &ShardQueue| queue.oldest_away().filter(|&time| time < queue.committed);
         let first_to_send =
             self.queues.iter().filter_map(|queue| Some((queue.tier.precedence(), to_send(queue)?)));
-        let read = match first_to_send.min() {
-            Some((_, time)) => Some(self.read_of(time, to_send)),
+        let (id, shards) = match first_to_send.min() {
+            Some((_, time)) => self.read_of(time, to_send),
             None if !is_spool_idle => return None,
-            None => self.queues.iter().filter_map(to_spool).min().map(|time| self.read_of(time, to_spool)),
+            None => self.read_of(self.queues.iter().filter_map(to_spool).min()?, to_spool),
         };
-        let Some((id, shards)) = read else { return self.poll_stray() };
-        self.disk.running = Some(Running::Read { id, shards: shards.clone() });
-        Some(DiskJob::Read { id, shards })
+        if now < self.disk.stored[&id.to].retry_at {
+            return None;
+        }
+        self.disk.reading = Some(Reading::Batch { id, shards: shards.clone() });
+        Some(ReadJob::Read { id, shards })
     }
 
     /// The batch that has `time`, and the shards that want some of it.
@@ -91,23 +93,44 @@ impl TapBuffer {
         (id, self.shards_where(|queue| wanted(queue).is_some_and(|time| (id.from..id.to).contains(&time))))
     }
 
-    /// `None` if the file is gone, or does not say which slices it has. What cannot be read is dropped, and a gap.
-    pub fn handle_read(&mut self, read: Option<BatchRead>) {
-        let (id, shards) = match self.disk.running.take() {
-            Some(Running::Read { id, shards }) => (id, shards),
-            Some(Running::Stray(stray)) => return self.handle_stray(stray, read),
+    /// What cannot be read is dropped, and a gap. After an I/O error that takes 20 s, and it still goes to the spool if it can
+    /// be read later.
+    pub fn handle_read(&mut self, read: Result<BatchRead, ReadFault>, now: SteadyTime) {
+        let (id, mut shards) = match self.disk.reading.take() {
+            Some(Reading::Batch { id, shards }) => (id, shards),
+            Some(Reading::Stray(stray)) => return self.handle_stray(stray, read, now),
             _ => panic!("no read was running"),
         };
+        let has_failed =
+            read.as_ref().map_or_else(|&own| own == ReadFault::Failed, |own| !own.failed.is_empty());
+        let retries = self.note_read(has_failed, now);
         let (span, step_start) = (id.from..id.to, self.step_of(id.to - MICROSECOND));
-        let Some(stored) = self.disk.stored.get_mut(&id.to) else { return };
-        let Some(BatchRead { slices, damaged }) = read else {
-            let lacking = self.queues.iter_mut().filter(|queue| queue.away.contains(step_start));
-            lacking.for_each(|queue| queue.lose_away(span.clone()));
-            let packets = std::mem::take(&mut stored.away_packets);
-            self.disk.away_bytes -= std::mem::take(&mut stored.away_bytes);
-            return self.count_unreadable(id, packets);
+        let lacking = self.shards_where(|queue| queue.away.contains(id.to - MICROSECOND));
+        // Where a shard is past the batch, another agent may have delivered it.
+        let is_passed = self.queues.iter().any(|queue| queue.committed > id.from);
+        let Some(stored) = self.disk.stored.get_mut(&id.to).filter(|stored| stored.id == id) else { return };
+        stored.retry_at = if retries { now + RETRY_AFTER } else { SteadyTime::ZERO };
+        stored.remains.is_doubtful |= has_failed && is_passed && self.has_predecessor;
+        let BatchRead { slices, damaged: mut lost, failed } = match read {
+            Ok(read) => read,
+            Err(_) if retries => return,
+            Err(fault) => {
+                lacking.iter().for_each(|&shard| self.queues[usize::from(shard)].lose_away(span.clone()));
+                stored.remains.add_shards(lacking.into_iter().filter(|_| has_failed));
+                stored.remains.release.is_damaged |= fault == ReadFault::Damaged;
+                let packets = std::mem::take(&mut stored.away_packets);
+                self.disk.away_bytes -= std::mem::take(&mut stored.away_bytes);
+                return self.count_unreadable(id, packets);
+            }
         };
-        let lost_packets: u64 = damaged.iter().map(|&(_, packets)| u64::from(packets)).sum();
+        stored.remains.release.is_damaged |= !lost.is_empty();
+        if retries {
+            shards.retain(|shard| failed.iter().all(|(own, _)| own != shard));
+        } else {
+            stored.remains.add_shards(failed.iter().map(|&(shard, _)| shard));
+            lost.extend(failed);
+        }
+        let lost_packets: u64 = lost.iter().map(|&(_, packets)| u64::from(packets)).sum();
         let bytes: u64 = slices.iter().map(cost_bytes).sum();
         stored.away_packets -=
             lost_packets + slices.iter().map(|slice| u64::from(slice.packets)).sum::<u64>();
@@ -118,12 +141,20 @@ impl TapBuffer {
         self.held_bytes += bytes;
         self.disk.resident.insert(id.to);
         self.count_unreadable(id, lost_packets);
-        damaged.into_iter().for_each(|(shard, _)| self.queues[usize::from(shard)].lose_away(span.clone()));
+        lost.into_iter().for_each(|(shard, _)| self.queues[usize::from(shard)].lose_away(span.clone()));
         slices.into_iter().for_each(|slice| self.queues[usize::from(slice.shard)].hold(step_start, slice));
         for shard in shards.into_iter().map(ShardId) {
             self.queues[shard.index()].away.remove(span.clone());
             self.release_acked(shard);
         }
+    }
+
+    /// Returns whether the read is to be tried again. A disk that has failed for good costs one wait, and not one for each file.
+    fn note_read(&mut self, has_failed: bool, now: SteadyTime) -> bool {
+        let (began, earlier) = (self.disk.read_began_at, self.disk.failed_reads.take());
+        let since = earlier.filter(|own| began < own.end + HUNG_AFTER).map_or(began, |own| own.start);
+        self.disk.failed_reads = has_failed.then_some(since..now);
+        has_failed && now < since + HUNG_AFTER
     }
 
     /// An earlier agent that is still running removes the files for which it gets its answers.

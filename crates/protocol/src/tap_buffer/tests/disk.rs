@@ -7,7 +7,7 @@ use crosstap_timing::ClockMove;
 
 use super::*;
 use crate::messages::Introduction;
-use crate::tap_buffer::{BatchId, BatchRead, BatchWrite, BootTime, DiskJob, DiskUse};
+use crate::tap_buffer::{BatchId, BatchList, BatchRead, BatchWrite, BootTime, DiskUse, ReadJob, WriteJob};
 
 type Files = BTreeMap<BatchId, BatchWrite>;
 
@@ -24,23 +24,26 @@ fn agent(feed: u64, cluster: u64, boot_time: BootTime) -> TapBuffer {
 
 fn serve(buffer: &mut TapBuffer, files: &mut Files) {
     let now = SteadyTime::from_secs(1000);
-    while let Some(job) = buffer.poll_disk(true, now) {
-        match job {
-            DiskJob::List => {
+    loop {
+        if let Some(job) = buffer.poll_write_job(true, now) {
+            match job {
+                WriteJob::Write(write) => _ = files.insert(write.id, write),
+                WriteJob::Release(release) => _ = files.remove(&release.id),
+            }
+            buffer.handle_written(true, now);
+            continue;
+        }
+        match buffer.poll_read_job(true, now) {
+            Some(ReadJob::List) => {
                 let others = files.values().filter(|file| file.id.feed != buffer.hello.feed);
-                buffer.handle_listed(
-                    Some(others.map(|file| (file.id, file.note.clone().unwrap())).collect()),
-                    now,
-                );
+                let batches = others.map(|file| (file.id, file.note.clone().unwrap())).collect();
+                buffer.handle_listed(Some(BatchList { batches, has_failed: false }), now);
             }
-            DiskJob::Write(write) => {
-                files.insert(write.id, write);
-                buffer.handle_written(true, now);
+            Some(ReadJob::Read { id, .. }) => {
+                let read = BatchRead { slices: files[&id].slices.clone(), ..BatchRead::default() };
+                buffer.handle_read(Ok(read), now)
             }
-            DiskJob::Read { id, .. } => {
-                buffer.handle_read(Some(BatchRead { slices: files[&id].slices.clone(), damaged: Vec::new() }))
-            }
-            DiskJob::Release(id) => _ = files.remove(&id),
+            None => return,
         }
     }
 }
@@ -115,22 +118,21 @@ fn a_second_agent_leaves_all_the_steps_of_its_start_to_one_that_has_them_whole()
 }
 
 #[test]
-fn an_agent_that_no_node_has_welcomed_yet_writes_its_first_batch_at_once() {
-    let writes_at_once = |is_welcome| {
+fn an_agent_that_reaches_no_node_writes_its_first_batch_at_once() {
+    let writes_at_once = |(was_welcome, is_welcome): (bool, bool)| {
         let mut buffer = agent(1, 7, BOOT);
-        if is_welcome {
+        if was_welcome {
             buffer.handle_connected(0);
             buffer.hear(0, welcome(false));
         }
         push(&mut buffer, 1);
-        let mut job = buffer.poll_disk(true, SteadyTime::ZERO);
-        if matches!(job, Some(DiskJob::List)) {
-            buffer.handle_listed(Some(Vec::new()), SteadyTime::ZERO);
-            job = buffer.poll_disk(true, SteadyTime::ZERO);
+        buffer.poll_read_job(true, SteadyTime::ZERO);
+        if !is_welcome {
+            buffer.handle_disconnected(0);
         }
-        matches!(job, Some(DiskJob::Write(_)))
+        matches!(buffer.poll_write_job(true, SteadyTime::ZERO), Some(WriteJob::Write(_)))
     };
-    assert_eq!([false, true].map(writes_at_once), [true, false]);
+    assert_eq!([(false, false), (true, false), (true, true)].map(writes_at_once), [true, true, false]);
 }
 
 #[test]
