@@ -12,7 +12,9 @@ use arrayvec::ArrayVec;
 use crosstap_packet::batch::{KeyPackets, SegmentBatch};
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
-use crosstap_tcp::{Bound, Connection, Fit, HalfOpen, Packets, Rules, Siblings, Sighting, flood_goes_on};
+use crosstap_tcp::{
+    Allowance, Bound, Connection, Fit, HalfOpen, Packets, Rules, Siblings, Sighting, flood_goes_on,
+};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::streak::Streak;
@@ -96,6 +98,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Takes `packets` one booking period at a time.
     #[inline(never)]
     fn absorb(&mut self, packets: &mut impl Packets) {
+        let _allowance = Allowance::for_packets(packets.left());
         while let Some(now) = packets.next_time(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
             let period =
@@ -120,6 +123,8 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             self.insert(0, tap, &segment, packets, period);
         } else if self.is_swamped(segment.time) {
             self.begin_flood(MAX_SIBLINGS - 1, tap, &segment);
+        } else if let Some(member) = self.too_costly(segment.time) {
+            self.begin_flood(member, tap, &segment);
         } else {
             self.place(tap, &segment, &{ *self.state.time.rules() });
             self.extend_streak(packets, period);
@@ -150,6 +155,16 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                 && flood_goes_on(self.last_seen(member), now, self.state.time.rules())
         };
         self.slots.len() >= MAX_SIBLINGS && (0..MAX_SIBLINGS).all(is_lost)
+    }
+
+    /// The member that is to count the key's packets, if they have taken all the steps that they may.
+    #[inline(always)]
+    fn too_costly(&self, now: CaptureTime) -> Option<usize> {
+        if !Allowance::is_spent() {
+            return None;
+        }
+        let open = (0..self.slots.len()).filter(|&member| !self.has_expired(member, now));
+        open.max_by_key(|&member| self.last_seen(member))
     }
 
     /// Whether `taker`'s review finds the key flooded.

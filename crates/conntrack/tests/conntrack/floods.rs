@@ -232,6 +232,40 @@ fn is_only_counted(record: &Record) -> bool {
     record.c2s.retransmissions.is_none()
 }
 
+/// Each of these taps shows each segment at so many TTLs, unless it misses that. Every other segment is lost before them all, and
+/// then the oldest are repeated.
+fn upload_with_holes(taps: TapId, ttls: u8, misses: f64) -> Vec<(TapId, Packet)> {
+    let (mut ends, mut rng) = (Endpoints::new(1, 7), StdRng::seed_from_u64(1));
+    let mut packets = ends.establish(START, MS).to_vec();
+    let data = Vec::from_iter((0..4000).map(|_| ends.data(START)));
+    packets.extend(data.iter().step_by(2).chain(&data[..2000]));
+    let mut sightings = Vec::new();
+    for (number, mut packet) in (1..).zip(packets) {
+        for (tap, more) in (0..taps).flat_map(|tap| (0..ttls).map(move |more| (tap, more))) {
+            packet.segment.time = START + sightings.len() as u64 * 20 * MICROSECOND;
+            (packet.segment.ip_id, packet.segment.ttl) = (number, 60 - tap as u8 * ttls - more);
+            sightings.extend((number <= 4 || !rng.random_bool(misses)).then_some((tap, packet)));
+        }
+    }
+    sightings
+}
+
+#[test]
+fn a_connection_whose_packets_take_too_many_steps_is_only_counted_and_a_lossy_one_is_not() {
+    for (sightings, is_costly) in
+        [(upload_with_holes(8, 4, 0.3), true), (upload_with_holes(8, 1, 0.0), false)]
+    {
+        let mut shard = Shard::new();
+        shard.feed(&sightings);
+        let records = shard.finish(START + 60 * SECOND);
+        assert_eq!(sightings_in(&records), sightings.len());
+        let [record] = &records[..] else { panic!("{records:?}") };
+        assert_eq!(record.c2s.taps[..], [0, 1, 2, 3, 4, 5, 6, 7]);
+        assert_eq!(record.partial_reasons.contains(PartialReason::Overflow), is_costly);
+        assert_eq!(record.c2s.retransmissions, (!is_costly).then_some(2000));
+    }
+}
+
 const HOLES: u64 = 5_000;
 
 /// An upload that recovers from heavy loss, and then sends 100,000 segments in 0.2 s.

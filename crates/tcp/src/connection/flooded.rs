@@ -23,13 +23,17 @@ pub(super) struct Flooded {
 impl Connection {
     /// Makes the connection only count segments from this one on, and gives it the reason `overflow`.
     pub fn begin_flood(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        self.stop_analysing(rules);
+        self.take(tap, segment, rules);
+    }
+
+    pub(super) fn stop_analysing(&mut self, rules: &Rules) {
         if !self.is_flooded() {
             let mut full = self.read(rules, FullState::clone);
             full.halves.iter_mut().for_each(|sender| sender.seen.insert(SeenFlags::OVERFLOW));
             let taps = full.halves.each_ref().map(|sender| sender.taps().to_vec());
             self.0 = Form::Flooded(Box::new(Flooded { full, taps }));
         }
-        self.take(tap, segment, rules);
     }
 
     #[inline]

@@ -10,11 +10,14 @@ use super::{Connection, Form, FullState, SeenFlags};
 use crate::fit::CLOSE;
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, SegmentExt};
-use crate::{Bound, Packets, Rules};
+use crate::{Allowance, Bound, Packets, Rules};
 
 impl Connection {
     /// Takes a late segment that it has claimed. Its record begins no later than that.
     pub fn take_late(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if Allowance::is_spent() {
+            self.stop_analysing(rules);
+        }
         // The compact form holds only times that ascend.
         self.edit(rules, |full| {
             full.backdate(segment.time);

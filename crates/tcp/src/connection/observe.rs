@@ -51,6 +51,9 @@ impl Connection {
 
     #[inline(never)]
     fn take_if_fitting(&mut self, tap: TapId, segment: &Segment, bound: Bound, rules: &Rules) -> bool {
+        if crate::Allowance::is_spent() {
+            return false;
+        }
         let is_enough = |fit: &Fit| !(bound.heeds_dormant && fit.yields_to_dormant(segment));
         let Form::Full(full) = &mut self.0 else {
             return self

@@ -74,7 +74,6 @@ impl HalfOpen {
         time: CaptureTime,
         rules: &Rules,
     ) {
-        #[cfg(test)]
         crate::work::count_step();
         let (head, halves, [client_isn, server_isn]) = (self.head, self.halves, self.isns);
         let (half, after_syn) = (halves[at], client_isn + 1);

@@ -13,7 +13,7 @@ impl Stream {
                 let start = ack.map_or(hole.start, |ack| hole.start.later(ack));
                 hole.end.is_after(start).then_some((next - start, hole.end - start))
             };
-            self.holes().filter(|hole| !hole.predates_capture).filter_map(unacknowledged)
+            self.uncounted_holes().filter(|hole| !hole.predates_capture).filter_map(unacknowledged)
         };
         (open().count() as u32).put(out);
         open().for_each(|hole| hole.put(out));
@@ -25,7 +25,6 @@ impl Stream {
         let mut stream = Stream { start: revival.start, ..Stream::at(next) };
         let opener = HoleOpener { time: revival.last, ..HoleOpener::default() };
         for _ in 0..u32::get(input)? {
-            #[cfg(test)]
             crate::work::count_step();
             let (behind, len): (u32, u32) = Stored::get(input)?;
             let hole = Hole::new(next - behind, next - behind + len, opener);

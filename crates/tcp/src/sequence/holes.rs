@@ -8,7 +8,8 @@ use crosstap_timing::ShortMicros;
 use crate::ageing::Ageing;
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::spare::Spares;
-use crate::stored::{Stored, stored_struct};
+use crate::stored::{StateReader, Stored, stored_struct};
+use crate::work;
 
 /// Enough for 1% loss at 40 Gb/s over a 100 ms round trip.
 const MAX_HOLES: usize = 4096;
@@ -25,6 +26,8 @@ thread_local!(static SPARE_LISTS: Spares<VecDeque<Hole>> = const { Spares::new()
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holes {
     list: VecDeque<Hole>,
+    /// The sum of their lengths.
+    bytes: u64,
     /// The end of the last hole that was given up because the list was full.
     forgotten: Option<SeqNumber>,
     /// A segment far from the stream, as start and end, waiting for a second one to confirm the jump.
@@ -65,7 +68,21 @@ pub struct CaptureLoss {
     pub(super) acked_end: Option<SeqNumber>,
 }
 
-stored_struct!(Holes { list, forgotten, outlier, outlier_ack @ 2 });
+impl Stored for Holes {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.list.put(out);
+        self.forgotten.put(out);
+        (self.outlier, self.outlier_ack).put(out);
+    }
+
+    fn get(input: &mut StateReader) -> Option<Holes> {
+        let list: VecDeque<Hole> = Stored::get(input)?;
+        let bytes = list.iter().map(Hole::bytes).sum();
+        let (forgotten, outlier) = Stored::get(input)?;
+        Some(Holes { list, bytes, forgotten, outlier, outlier_ack: input.since(2)? })
+    }
+}
+
 stored_struct!(Hole { start, end, opener, acked, predates_capture });
 stored_struct!(HoleOpener { time, ts_val, ip_id, ip_id_step, answers @ 4 });
 stored_struct!(CaptureLoss { count, bytes, acked_end @ 4 });
@@ -87,6 +104,10 @@ impl Hole {
     pub(super) fn new(start: SeqNumber, end: SeqNumber, opener: HoleOpener) -> Hole {
         Hole { start, end, opener, acked: None, predates_capture: false }
     }
+
+    fn bytes(&self) -> u64 {
+        (self.end - self.start).into()
+    }
 }
 
 impl CaptureLoss {
@@ -105,6 +126,19 @@ impl CaptureLoss {
 impl Holes {
     pub(super) fn iter(&self) -> impl DoubleEndedIterator<Item = &Hole> {
         self.list.iter()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.list.len()
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn remove(&mut self, at: usize) -> Option<Hole> {
+        work::count_steps(at.min(self.list.len() - at));
+        self.list.remove(at).inspect(|hole| self.bytes -= hole.bytes())
     }
 
     pub(super) fn first_in(&self, start: SeqNumber, end: SeqNumber) -> Option<SeqNumber> {
@@ -146,9 +180,12 @@ impl Holes {
         if self.list.capacity() == 0 {
             self.list = SPARE_LISTS.with(Spares::take).unwrap_or_else(|| VecDeque::with_capacity(FIRST_ROOM));
         }
-        self.list.insert(self.first_ending_after(hole.start), hole);
+        let at = self.first_ending_after(hole.start);
+        work::count_steps(at.min(self.list.len() - at));
+        self.list.insert(at, hole);
+        self.bytes += hole.bytes();
         if self.list.len() > MAX_HOLES
-            && let Some(oldest) = self.list.pop_front()
+            && let Some(oldest) = self.remove(0)
         {
             capture_loss.add_hole(&oldest);
             self.forgotten = Some(oldest.end);
@@ -167,23 +204,23 @@ impl Holes {
         while let Some(hole) = self.list.get_mut(at).filter(|hole| end.is_after(hole.start)) {
             opener = opener.or(Some(hole.opener));
             filled = filled.wrapping_add(end.earlier(hole.end) - start.later(hole.start));
-            match (start.is_after(hole.start), hole.end.is_after(end)) {
-                (false, false) => drop(self.list.remove(at)),
-                (true, false) => {
-                    hole.end = start;
-                    at += 1;
+            let (whole, keeps_upper) = (*hole, hole.end.is_after(end));
+            match (start.is_after(hole.start), keeps_upper) {
+                (false, false) => {
+                    self.remove(at);
+                    continue;
                 }
-                (false, true) => {
-                    hole.start = end;
-                    break;
-                }
-                (true, true) => {
-                    let upper = Hole { start: end, ..*hole };
-                    hole.end = start;
-                    self.insert(upper, capture_loss);
-                    break;
-                }
+                (false, true) => hole.start = end,
+                (true, _) => hole.end = start,
             }
+            self.bytes = self.bytes - whole.bytes() + hole.bytes();
+            if start.is_after(whole.start) && keeps_upper {
+                self.insert(Hole { start: end, ..whole }, capture_loss);
+            }
+            if keeps_upper {
+                break;
+            }
+            at += 1;
         }
         (filled, opener)
     }
@@ -217,7 +254,7 @@ impl Holes {
             if settled && hole.acked.is_some() && !hole.predates_capture {
                 capture_loss.acked_end = Some(hole.end);
             }
-            self.list.pop_front();
+            self.remove(0);
         }
         self.forgotten = self.forgotten.filter(|&end| !is_stale(end));
     }
@@ -272,6 +309,7 @@ mod tests {
                 missing[start..end].fill(false);
                 let (filled, opener) = holes.fill(base + start as u32, base + end as u32, &mut capture_loss);
                 assert_eq!((filled as usize, opener.is_some()), (expected, expected > 0));
+                assert_eq!(holes.bytes() as usize, missing.iter().filter(|&&missing| missing).count());
             }
             holes.give_up(&mut capture_loss);
             assert_eq!(capture_loss.bytes as usize, missing.iter().filter(|&&missing| missing).count());

@@ -5,7 +5,7 @@
 
 use crosstap_packet::batch::KeyPackets;
 use crosstap_packet::{Segment, TapId};
-use crosstap_tcp::{Bound, Connection, Packets, Siblings};
+use crosstap_tcp::{Allowance, Bound, Connection, Packets, Siblings};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::{SiblingSet, Sightings, list_in_order};
@@ -31,7 +31,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
     }
 
     fn absorb_late(&mut self, packets: &mut impl Packets) {
-        let mut out_of_turn_since = None;
+        let (_allowance, mut out_of_turn_since) = (Allowance::for_packets(packets.left()), None);
         while let Some(now) = packets.next_time(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
             self.close_expired(now);

@@ -152,6 +152,7 @@ fn links_between((from, to): Link, links: &[(Link, u32)]) -> SmallVec<[Link; 4]>
         links.iter().find(|(link, _)| !found.contains(link) && is_reached(&found, link.0))
     {
         found.push(link);
+        crate::work::count_steps(links.len() * found.len());
     }
     if found.iter().any(|link| link.1 == to) { found } else { SmallVec::new() }
 }

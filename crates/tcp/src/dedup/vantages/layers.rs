@@ -19,7 +19,9 @@ const TELLING_SIGHTINGS: u64 = 64;
 impl Vantages {
     /// Whether a probe has reached a second vantage with the TTL of a first one, as it does across a bridge.
     fn has_bridge(&self) -> bool {
-        self.timed(false).any(|copy| self.timed(true).any(|first| first.ttl == copy.ttl))
+        let mut is_firsts = [false; 1 << u8::BITS];
+        self.timed(true).for_each(|first| is_firsts[usize::from(first.ttl)] = true);
+        self.timed(false).any(|copy| is_firsts[usize::from(copy.ttl)])
     }
 
     fn timed(&self, was_first: bool) -> impl Iterator<Item = &Vantage> {

@@ -4,6 +4,7 @@
 //! tap once. So the loss is the difference between their counts of repeats. That holds only for bytes that were sent
 //! while the route crossed both, so other repeats are left out of it.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 
 use crosstap_packet::{Flags, Segment, TapId};
@@ -21,6 +22,7 @@ use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{CaptureLoss, SegmentContext, SequenceCounters, Stream};
+use crate::work;
 
 /// Segments that one tap saw and a tap downstream of it did not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +44,8 @@ pub(super) const PARTIAL_SHARE: u64 = 5;
 const PARTIAL_BYTES: u64 = 6_000;
 /// Fewer ranges than this may be missing through a tap's outages.
 const PARTIAL_RANGES: u32 = 3;
+/// A vantage beside another shows that in its oldest holes already.
+const TELLING_HOLES: usize = 64;
 
 impl Vantages {
     /// Whether the vantages are in series and yet each lacks much of `union`. That happens when packets cross
@@ -475,7 +479,7 @@ impl Hop<'_> {
 impl Vantage {
     /// The segments that it has shown reordered, and its other holes, open or not.
     fn holes_ever(&self) -> [u32; 2] {
-        let (counters, open) = (self.stream.counters(), self.stream.holes().count() as u32);
+        let (counters, open) = (self.stream.counters(), self.stream.open_holes() as u32);
         let others =
             [counters.retransmissions_into_holes(), counters.unclassified, self.stream.capture_loss().count];
         [counters.reordered, others.into_iter().fold(open, u32::saturating_add)]
@@ -491,19 +495,31 @@ impl Vantage {
         self.stream.counters().repeats
     }
 
-    /// Whether it and `other` stand side by side, and share out what `full` shows: each has shown bytes that the other
+    /// Whether it and `other` stand side by side, and share out what one of `all` shows: each has shown bytes that the other
     /// awaits, or has given up much. Behind a lossy link, two in series await the same bytes.
-    pub(super) fn shares_out_with(&self, other: &Vantage, full: &Vantage) -> bool {
-        if self.tap == other.tap || self.ttl != other.ttl || self.ttl == full.ttl {
+    pub(super) fn shares_out_with<'a>(
+        &self,
+        other: &Vantage,
+        all: impl Iterator<Item = &'a Vantage>,
+    ) -> bool {
+        if self.tap == other.tap || self.ttl != other.ttl {
             return false;
         }
-        let much = u64::from(full.stream.next - full.stream.start) / PARTIAL_SHARE;
-        let skips = |own: &Vantage, other: &Vantage| {
-            own.lacks(&full.stream) > 0
-                && (own.stream.capture_loss().bytes > full.stream.capture_loss().bytes.saturating_add(much)
-                    || own.stream.holes().any(|hole| !other.has_yet_to_show(hole.start)))
-        };
-        skips(self, other) && skips(other, self)
+        let ends = [(self, other), (other, self)].map(|(own, other)| {
+            let search = (other.stream.open_holes() + 1).ilog2() as usize;
+            let mut oldest =
+                own.stream.holes().take(TELLING_HOLES).inspect(move |_| work::count_steps(search));
+            (own, LazyCell::new(move || oldest.any(|hole| !other.has_yet_to_show(hole.start))))
+        });
+        all.inspect(|_| work::count_step()).filter(|full| full.ttl != self.ttl).any(|full| {
+            let much = u64::from(full.stream.next - full.stream.start) / PARTIAL_SHARE;
+            ends.iter().all(|(own, awaits_shown_bytes)| {
+                own.lacks(&full.stream) > 0
+                    && (own.stream.capture_loss().bytes
+                        > full.stream.capture_loss().bytes.saturating_add(much)
+                        || **awaits_shown_bytes)
+            })
+        })
     }
 
     /// The bytes that it has skipped and other vantages have shown.

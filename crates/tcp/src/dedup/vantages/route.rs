@@ -21,6 +21,10 @@ use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::COPY_DELAY;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::SegmentContext;
+use crate::work;
+
+/// What it takes to order two vantages, and to see whether one is the other's rival.
+const ORDERING_STEPS: usize = 16;
 
 /// A shorter round trip between two taps may be the jitter of their stamps.
 const LEAST_ROUND_TRIP: SignedMicros = SignedMicros::from_micros(200);
@@ -130,13 +134,16 @@ impl Vantages {
             return hops;
         }
         let mut chain: SmallVec<[_; 4]> = self.on_route().filter(|_| self.in_series()).collect();
+        work::count_steps(ORDERING_STEPS * chain.len().pow(2));
         // Where nothing orders two, the one that joined first is upstream. A tie would put a tap whose TTL is still
         // unknown between two others.
         let precedes = |(at, own), (other_at, other)| match self.upstream_votes(own, other, peer) {
             0 => at < other_at,
             votes => votes > 0,
         };
-        chain.sort_by_key(|&own| Reverse(self.on_route().filter(|&other| precedes(own, other)).count()));
+        chain.sort_by_cached_key(|&own| {
+            Reverse(self.on_route().filter(|&other| precedes(own, other)).count())
+        });
         let has_rival = |end: &Vantage, other_end: &Vantage| {
             chain.iter().any(|&(_, third)| {
                 ![end.tap, other_end.tap].contains(&third.tap)
@@ -155,9 +162,7 @@ impl Vantages {
         };
         let is_on_branch = |end: &Vantage| {
             let all = || chain.iter().map(|&(_, own)| own);
-            all().any(|other| {
-                all().any(|full| end.shares_out_with(other, full) && order_by_time(end, other, peer) == 0)
-            })
+            all().any(|other| end.shares_out_with(other, all()) && order_by_time(end, other, peer) == 0)
         };
         let is_partial = |place| place > 0 && self.misses_much(&chain, place);
         let hop = |(place, (&(first, up), &(second, down)))| Hop {

@@ -54,6 +54,7 @@ impl Vantages {
     }
 
     pub(super) fn shows_part(&self, at: usize, union: &Stream) -> bool {
+        crate::work::count_step();
         self.skippers.contains(at)
             || self.list[at].lacks(union) > u64::from(union.next - union.start) / PARTIAL_SHARE
     }

@@ -78,7 +78,7 @@ impl Vantages {
         for (at, sender) in (COMMON_GROUPS..).zip(halves) {
             let Some(vantages) = &sender.vantages else { continue };
             flat.groups[at] = vantages.copies_group(sender, &mut flat.rare);
-            for vantage in &vantages.list {
+            for vantage in vantages.list.iter() {
                 flat.groups.extend(vantage.groups(sender, &mut flat.rare));
             }
         }

@@ -142,7 +142,7 @@ impl Vantages {
 
     pub(in crate::dedup::vantages) fn census_of_payload(&self, sender: &HalfConnection) -> Option<Census> {
         let mut census = self.census(sender);
-        for (shown, own) in census.iter_mut().zip(&self.list) {
+        for (shown, own) in census.iter_mut().zip(self.list.iter()) {
             shown.bytes = shown.bytes.wrapping_sub(self.has_shown_fin(own, sender).into());
         }
         let sum = census.iter().fold(Volume::NONE, |sum, &own| sum + own);

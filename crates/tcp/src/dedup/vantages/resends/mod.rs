@@ -17,6 +17,7 @@ use super::vantage::Vantage;
 use crate::ageing::Ageing;
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
 use crate::stored::{Stored, stored_struct};
+use crate::work;
 
 const MAX_OPEN: usize = 64;
 
@@ -108,6 +109,7 @@ impl Resends {
             0 => is_sampled(own.shown_by),
             lead => lead > 0,
         };
+        work::count_steps(self.open.len());
         let is_awaited = |own: &&Resend| !own.shown_by.contains(at) && !own.credited.contains(at);
         self.open.iter().filter(is_awaited).filter(is_later).count() as u32
     }
@@ -118,6 +120,7 @@ impl Resends {
         let trails = |resend: &Resend, at: usize| {
             resend.credited.contains(at) && resend.end.is_after(list[at].stream.next)
         };
+        work::count_steps(self.open.len() * list.len());
         self.open.iter().any(|resend| (0..list.len()).any(|at| trails(resend, at)))
     }
 
