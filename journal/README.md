@@ -45,6 +45,8 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Live capture](live-capture.md) | Take the watermark from the rings' own state, not from the clock. How far a card's counters can be trusted. |
 | [Dark mirrors](dark-mirrors.md) | A tap is dark if many open connections fall silent at once, and holds its watermark until it knows. |
 | [Darkness that stays](darkness-that-stays.md) | TCP that is cut is owed until it is back. A lost direction is looked for at the other taps. |
+| [A bound on work](a-bound-on-work.md) | Loops over holes and vantages count their steps. A key that takes too many in one batch is a flood. |
+| [One verdict on a lost direction](one-verdict-on-a-lost-direction.md) | It is a gap until it is seen elsewhere. All shards count every 4 s, and the cluster state holds the verdict. |
 | [One way into a tap](one-way-into-a-tap.md) | Every source gives the same rounds, and one log has all gaps. |
 | [Capture through XDP](capture-through-xdp.md) | One shared program stamps and decides, and each agent records into a pool of chunks. Frames are dropped only under a lease. |
 | [Rings that cannot jam](rings-that-cannot-jam.md) | An eBPF filter tells segment sizes. A tap counts the drops of all interfaces below its own. |

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crosstap_net::{LinkReader, LinkWriter, Retry, Session, TargetNode, TlsLink};
-use crosstap_protocol::messages::{self, ToTap};
+use crosstap_protocol::messages::{self, ToNode, ToTap};
 use crosstap_timing::{MICROSECOND, Micros};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
@@ -84,7 +84,7 @@ impl NodeLink {
                 () = detours.until_needless(node), if is_relayed => {
                     (Trouble::Lost, io::Error::other("the detour is no longer needed"))
                 }
-                Err(error) = transmit(shared, node, writer, &heard) => (Trouble::Lost, error),
+                Err(error) = transmit(shared, node, writer, is_relayed, &heard) => (Trouble::Lost, error),
             },
             Ok(false) => {
                 (Trouble::OtherCluster, io::Error::other("it is in another cluster than this tap feeds"))
@@ -238,13 +238,22 @@ async fn find_detour(
 }
 
 /// Asks for a message only when the last one has left, so that a slow node's backlog stays in the buffer.
-async fn transmit(shared: &SharedTap, node: usize, mut writer: LinkWriter, heard: &Notify) -> io::Result<()> {
+async fn transmit(
+    shared: &SharedTap,
+    node: usize,
+    mut writer: LinkWriter,
+    is_relayed: bool,
+    heard: &Notify,
+) -> io::Result<()> {
     let mut pushed = shared.pushed.subscribe();
     while shared.state.lock().buffer.is_connected(node) {
         let (mut frames, mut bytes) = (Vec::new(), 0);
         while bytes < SMALL_WRITE_BYTES
-            && let Some(message) = shared.poll_transmit(node)
+            && let Some(mut message) = shared.poll_transmit(node)
         {
+            if let ToNode::Heartbeat(beat) = &mut message {
+                beat.is_relayed = is_relayed;
+            }
             let frame = message.encode();
             bytes += frame.iter().map(|part| part.len()).sum::<usize>();
             frames.push(frame);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use crosstap_conntrack::{LostDirections, TrackerOutput};
@@ -138,7 +138,12 @@ pub fn run<W: TrackerOutput + Send>(
             taps.iter_mut().for_each(TapInput::abandon);
         }
         shards.iter_mut().for_each(|shard| shard.answer(&mut lost_directions, round.horizon));
-        round = Round::cut(&mut taps, &steps, &mut lost_directions, round.horizon);
+        for count in lost_directions.take_counts() {
+            Arc::make_mut(&mut lost_directions.verdicts).handle_count(0, &count, SHARDS);
+        }
+        let are_empty =
+            shards.iter().map(ShardTracker::stats).all(|own| own.half_open + own.established == 0);
+        round = Round::cut(&mut taps, &steps, &mut lost_directions, (round.horizon, are_empty));
         if round.is_last {
             mark_loss_after_last_packet(&mut round, &gaps, &taps, settings.rules.idle_timeout);
         }

@@ -119,6 +119,11 @@ impl TapQueue {
         self.block_bytes + self.open.size().bytes() + 2 * size_of_val(&self.items[..])
     }
 
+    /// No item that it holds is earlier.
+    pub fn start(&self) -> Option<CaptureTime> {
+        self.blocks.front().map(|portion| portion.span.start).or(self.first)
+    }
+
     /// One past the newest packet's time; zero if there was none.
     pub fn end(&self) -> CaptureTime {
         self.open.end().max(self.items_end)

@@ -48,16 +48,16 @@ pub struct RoundStep {
 
 impl Round {
     /// Takes from the taps every item that no unread one can precede. It stops where the shards have a question to
-    /// answer, but not before the `previous` horizon.
+    /// answer, but not before the `previous` horizon. Shards that `are_empty` have nothing to count before the next item.
     pub fn cut(
         taps: &mut [TapInput],
         steps: &Steps,
         lost_directions: &mut LostDirections,
-        previous: CaptureTime,
+        (previous, are_empty): (CaptureTime, bool),
     ) -> Round {
         for (id, tap) in (0..).zip(&mut *taps) {
             for lost in tap.inlet.feed.gaps.take_lost_directions() {
-                lost_directions.handle_loss(id, &lost, lost.span.start);
+                lost_directions.handle_loss(id, &lost);
             }
         }
         let slowest = (0..).zip(&*taps).filter_map(|(id, tap)| Some((tap.watermark()?, id))).min();
@@ -66,7 +66,9 @@ impl Round {
             .map(|tap| tap.inlet.end().max(tap.inlet.feed.gaps.tunnels_end()))
             .max()
             .unwrap_or(CaptureTime::ZERO);
-        let due = lost_directions.next_due().map(|due| due.max(previous));
+        let next_item = taps.iter_mut().filter_map(|tap| tap.inlet.queue().start()).min();
+        let earliest = if are_empty { next_item.unwrap_or(CaptureTime::MAX).max(previous) } else { previous };
+        let due = lost_directions.next_due().map(|due| due.max(earliest));
         let due = due.filter(|&due| due < slowest.map_or(end, |(time, _)| time));
         let slowest = due.map(|due| (due, TapId::MAX)).or(slowest);
         let (horizon, last_id) = slowest.unwrap_or((end, TapId::MAX));
@@ -84,7 +86,7 @@ impl Round {
             round.clock_moves.extend(begun.map(|own| (id, own)));
             round.gaps.extend(tap.inlet.feed.gaps.take_gaps().iter().map(|gap| (id, gap)));
         }
-        round.lost_directions = lost_directions.gaps(0, horizon);
+        round.lost_directions = lost_directions.gaps(0, previous..horizon);
         round.undecided_from =
             if round.is_last { CaptureTime::MAX } else { lost_directions.undecided_from(horizon) };
         portions.sort_by_key(|&(step, ..)| step);

@@ -36,12 +36,8 @@ impl ShardTracker {
     }
 
     pub fn answer(&mut self, lost_directions: &mut LostDirections, horizon: CaptureTime) {
-        for question in lost_directions.questions(self.index as u16, horizon) {
-            lost_directions.handle_answer(
-                self.tracker.answer(question),
-                (self.index as u16, SHARDS),
-                horizon,
-            );
+        for answer in self.tracker.answer(&lost_directions.questions(self.index as u16, horizon)) {
+            lost_directions.handle_answer(answer, (self.index as u16, SHARDS));
         }
     }
 

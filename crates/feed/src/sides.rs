@@ -150,6 +150,10 @@ impl Sides {
         &self.sides
     }
 
+    pub fn all_mut(&mut self) -> &mut [Side] {
+        &mut self.sides
+    }
+
     /// Takes the lost sides for ones that never were busy.
     pub fn forgive(&mut self) {
         self.sides.retain(|side| side.lost_since.is_none());
@@ -162,6 +166,11 @@ pub(crate) fn start_of_loss(silent_since: CaptureTime, now: CaptureTime) -> Capt
 }
 
 impl Side {
+    /// Says that it was busy when the feed `began`.
+    pub fn inherit(&mut self, began: CaptureTime) {
+        self.darkness.inherit(began, false);
+    }
+
     /// Whether it began as the other stopped, with one of its stations: the router at the other end has changed.
     fn replaces(&self, other: &Side, now: CaptureTime) -> bool {
         let latest = other.lost_since.unwrap_or(now).saturating_add(LostDirection::TOLD_WITHIN);

@@ -13,7 +13,7 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use super::PlainStretch;
 use super::destinations::Destinations;
-use crate::darkness::{DARK, Darkness, Routine, Verdict};
+use crate::darkness::{Darkness, Routine, Verdict};
 use crate::lost_parts::LostParts;
 use crate::sides::Sides;
 use crate::watches::Watches;
@@ -343,6 +343,8 @@ impl Sources {
         activity: &mut Activity,
     ) -> Vec<LostDirection> {
         let is_symmetric = self.both_ways(activity).percent() >= Some(50);
+        let whole = self.both_ways(activity).lost_until(window.end);
+        self.lost_parts.hand_over(&mut self.sides);
         self.sides.review(window.start, is_symmetric);
         let is_mirror = |source: &TrafficSource| {
             matches!(
@@ -352,14 +354,11 @@ impl Sources {
         };
         let mirrors = self.others.iter_mut().filter(|(source, _)| is_mirror(source));
         let mirrors = mirrors.map(|(source, other)| (source, &mut other.1.both_ways));
-        self.lost_parts.review(window.start, (self.sides.all(), is_symmetric), mirrors);
-        let whole = self.both_ways(activity).lost_until(window.end);
-        // A part that has gone with the whole tap's direction is no loss of its own.
-        let is_own =
-            |start: &CaptureTime| whole.as_ref().is_none_or(|whole| whole.span.start.abs_diff(*start) > DARK);
-        let parts = self.lost_parts.starts().filter(is_own);
+        let tap_lacks_since = whole.as_ref().map(|whole| whole.span.start);
+        self.lost_parts.review(window.start, (self.sides.all(), is_symmetric), tap_lacks_since, mirrors);
+        let parts = self.lost_parts.starts();
         let parts = parts.map(|start| LostDirection { span: start..window.end, both_ways_percent: None });
-        parts.chain(whole.clone()).collect()
+        parts.chain(whole).collect()
     }
 
     /// Whether the tunnels that are not made for mirrors may bring one.

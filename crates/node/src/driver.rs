@@ -92,6 +92,7 @@ impl Driver {
                 _ = ticks.tick() => {
                     let sample = self.clock.sample(crosstap_host::clock::now());
                     self.handle(Input::Clock(sample));
+                    self.handle(Input::LongSteps(self.workers.long_steps()?));
                     self.handle(Input::Tick);
                 }
                 Ok(()) = states.changed() => {

@@ -1,14 +1,18 @@
 //! The worker threads, which share one [`Workers`].
 
+mod steps;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use crosstap_cluster::node::Input;
+use crosstap_cluster::node::{Input, RunningStep};
 use crosstap_cluster::worker::{Inspection, Job, NextPart, Scan, Task, TrackerScratch, WorkerEvent, Workers};
+use crosstap_host::clock::ThreadClock;
 use crosstap_timing::Micros;
 
+use self::steps::Steps;
 use crate::connections::Search;
 use crate::handle::Handle;
 
@@ -34,6 +38,7 @@ struct WorkerPool {
 struct PoolState {
     workers: Workers,
     searches: Searches,
+    steps: Steps,
     peak_table_bytes: u64,
     /// When each thread is to return its free memory, since the tables have shrunk much.
     returns_due: Vec<Option<Instant>>,
@@ -53,17 +58,28 @@ impl Threads {
         let state = PoolState {
             workers,
             searches: Searches::default(),
+            steps: Steps::default(),
             returns_due: vec![None; count],
             peak_table_bytes: 0,
             is_stopping: false,
         };
         let threads =
             Threads(Arc::new(WorkerPool { state: Mutex::new(state), has_work: Condvar::new(), node }));
-        for index in 0..count {
-            let shared = threads.0.clone();
-            std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || shared.run(index))?;
-        }
+        (0..count).try_for_each(|index| threads.start(index))?;
         Ok(threads)
+    }
+
+    fn start(&self, index: usize) -> io::Result<()> {
+        let shared = self.0.clone();
+        let run = move || shared.run(index, &Arc::new(ThreadClock::own().expect("/proc is mounted")));
+        std::thread::Builder::new().name(format!("worker-{index}")).spawn(run).map(drop)
+    }
+
+    /// Call it at each tick. It replaces each thread whose step has come to hang.
+    pub fn long_steps(&self) -> io::Result<Vec<RunningStep>> {
+        let (steps, lost) = self.0.lock().steps.review(Instant::now())?;
+        lost.into_iter().try_for_each(|index| self.start(index))?;
+        Ok(steps)
     }
 
     pub fn handle(&self, job: Job) {
@@ -116,7 +132,7 @@ impl WorkerPool {
         }
     }
 
-    fn run(&self, index: usize) {
+    fn run(&self, index: usize, clock: &Arc<ThreadClock>) {
         let mut scratch = TrackerScratch::default();
         let mut state = self.lock();
         while !state.is_stopping {
@@ -132,8 +148,13 @@ impl WorkerPool {
                 crosstap_host::memory::return_spare_memory();
                 self.lock()
             } else if let Some(task) = state.workers.next_task() {
+                task.outline().into_iter().for_each(|step| state.steps.begin(index, clock, step));
                 self.unlock(state);
-                self.run_task(index, task, &mut scratch)
+                let mut state = self.run_task(task, &mut scratch);
+                if state.steps.end(clock) {
+                    return self.unlock(state);
+                }
+                state
             } else {
                 self.tell_node(&mut state);
                 let woken = self.has_work.wait_timeout(state, until_return.unwrap_or(Duration::MAX));
@@ -142,16 +163,9 @@ impl WorkerPool {
         }
     }
 
-    fn run_task(&self, worker: usize, task: Task, scratch: &mut TrackerScratch) -> MutexGuard<'_, PoolState> {
-        let (step, began) = (task.large_step(), Instant::now());
-        let is_large = step.is_some();
-        if is_large {
-            self.node.input(Input::LargeStep { worker, step });
-        }
+    fn run_task(&self, task: Task, scratch: &mut TrackerScratch) -> MutexGuard<'_, PoolState> {
+        let began = Instant::now();
         let finished = task.run(scratch);
-        if is_large {
-            self.node.input(Input::LargeStep { worker, step: None });
-        }
         let took = Micros::from_duration(began.elapsed());
         let mut state = self.lock();
         state.workers.finish(finished, took);

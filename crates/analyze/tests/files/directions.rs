@@ -220,7 +220,6 @@ fn a_direction_that_a_mirror_does_not_show_again_after_an_outage_is_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the loss goes unnoticed")]
 fn a_direction_that_moves_away_and_comes_back_to_a_failed_mirror_is_a_gap() {
     let [frames, ..] = loads();
     let (kept, lost) = lose(&frames, |frame| !frame.is_clients);
@@ -228,6 +227,14 @@ fn a_direction_that_moves_away_and_comes_back_to_a_failed_mirror_is_a_gap() {
     let steady = download(9, 0, 800, 100_000);
     let other = sorted(&[&moved, &steady]);
     assert_loss_is_marked(&[&kept, &other], &[&sorted(&[&kept, &back]), &other]);
+}
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn a_direction_that_is_lost_for_a_second_is_a_gap() {
+    let [frames, ..] = loads();
+    let kept = lose(&frames, |frame| !frame.is_clients && changed_at_us(frame) < SECOND).0;
+    assert_loss_is_marked(&[&kept], &[&frames]);
 }
 
 #[test]
@@ -413,6 +420,62 @@ fn a_dark_mirror_that_comes_back_with_one_side_of_its_link_keeps_its_gap() {
         let kept = [during(&first, 0..10), split(&during(&first, back_s..99)).0].concat();
         assert_loss_is_marked(&[&kept, &second], &[&first, &second]);
     }
+}
+
+#[test]
+fn a_side_that_is_lost_soon_after_another_taps_gap_is_a_gap() {
+    for frames in heavier_loads() {
+        let [first, second] = asymmetric(&frames);
+        let second = [during(&second, 0..CHANGE_S - 11), during(&second, CHANGE_S - 6..99)].concat();
+        let kept = lose(&first, |frame| !frame.is_clients).0;
+        let found = run(&[&kept, &second]);
+        let is_late = |record: &&crosstap_record::Record| {
+            record.last_seen.as_micros() as i64 > START_US + (CHANGE_S + 20) * SECOND
+        };
+        let late = Vec::from_iter(found.records.iter().filter(is_late));
+        assert!(!late.is_empty() && late.iter().all(|record| record.missing_taps.contains(&0)));
+    }
+}
+
+#[test]
+fn mending_one_mirror_does_not_end_anothers_gap() {
+    let one = |at: u16| download(20_000 + at, i64::from(at) * 26_000, 8, 100_000);
+    let [first, second] = asymmetric(&sorted(&[&Vec::from_iter((0..5000).flat_map(one))]));
+    let (requests, replies) = split(&second);
+    let mended = sorted(&[&requests, &during(&replies, 0..15), &during(&replies, 60..200)]);
+    assert_loss_is_marked(&[&lose(&first, |frame| !frame.is_clients).0, &mended], &[&first, &second]);
+}
+
+#[test]
+fn a_side_that_moves_away_and_comes_back_to_a_failed_mirror_is_a_gap() {
+    for frames in heavier_loads() {
+        let [first, second] = asymmetric(&frames);
+        let (kept, lost) = lose(&first, |frame| !frame.is_clients);
+        // The other tap carries it beside traffic of its own, and so misses no side.
+        let other = sorted(&[&during(&lost, CHANGE_S..60), &split(&second).1]);
+        let (other, second) = (on_link(3, &other, |_| false), split(&second).0);
+        let whole = sorted(&[&kept, &during(&lost, 60..99)]);
+        assert_loss_is_marked(&[&kept, &second, &other], &[&whole, &second, &other]);
+    }
+}
+
+#[test]
+fn a_side_that_a_tap_in_series_still_shows_is_a_gap_unless_another_takes_its_place() {
+    for frames in heavier_loads() {
+        let [first, second] = asymmetric(&frames);
+        let ((kept, moved), in_series) = (lose(&first, |frame| !frame.is_clients), shifted(&first, 50));
+        assert_loss_is_marked(&[&kept, &second, &in_series], &[&first, &second, &in_series]);
+        assert!(!has_gap(&run(&[&kept, &second, &in_series, &moved])));
+    }
+}
+
+#[test]
+fn a_loss_that_goes_on_after_a_year_without_traffic_is_not_counted_meanwhile() {
+    let [frames, ..] = loads();
+    let kept = lose(&frames, |frame| !frame.is_clients).0;
+    let later = shifted(&during(&kept, 50..60), 365 * 86_400 * SECOND);
+    let found = run(&[&[kept, later].concat()]);
+    assert!(found.records.iter().max_by_key(|record| record.last_seen).unwrap().missing_taps[..] == [0]);
 }
 
 #[test]

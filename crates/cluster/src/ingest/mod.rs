@@ -161,6 +161,10 @@ impl Ingest {
         self.sessions.link_of(tap)
     }
 
+    pub fn relayed_taps(&self) -> Vec<TapId> {
+        self.sessions.relayed_taps()
+    }
+
     pub fn is_registering(&self, tap: &Tap) -> bool {
         self.sessions.is_registering(tap)
     }

@@ -44,6 +44,7 @@ struct TapSession {
     waiting: Option<CommitWait>,
     /// See [`Successor::is_queued`].
     is_queued: bool,
+    is_relayed: bool,
     told_until: Option<CaptureTime>,
     told_busy_revision: u64,
     /// When the clock order was made that it has been told of.
@@ -118,6 +119,11 @@ impl TapSessions {
         self.links().find(|&link| self.registered(link).is_some_and(|feed| feed.tap == tap))
     }
 
+    pub fn relayed_taps(&self) -> Vec<TapId> {
+        let relayed = self.sessions.values().filter(|session| session.is_relayed);
+        relayed.filter_map(|session| Some(session.registered?.tap)).collect()
+    }
+
     pub fn is_registering(&self, tap: &Tap) -> bool {
         self.sessions.values().any(|session| {
             session.hello.is_some() && session.registered.is_none() && session.name == tap.spec.name
@@ -175,7 +181,7 @@ impl TapSessions {
     pub fn handle_heartbeat(&mut self, link: LinkId, beat: &Heartbeat) {
         if let Some(session) = self.sessions.get_mut(&link) {
             (session.end, session.watermark) = (beat.end, beat.watermark);
-            session.covers_until = beat.covers_until;
+            (session.covers_until, session.is_relayed) = (beat.covers_until, beat.is_relayed);
             session.busy.clone_from(&beat.busy);
             if let Some((registered, hello)) = session.registered.zip(session.hello) {
                 for &tally in &beat.tallies {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::long_steps::RunningStep;
 use crate::copies::DiskEvent;
 pub use crate::link::LinkId;
 use crate::link::{ClusterSize, LinkBudget};
 use crate::object::Object;
 use crate::publish::{SinkEvent, SinkJob};
 use crate::state::{ClusterState, Command};
-use crate::worker::{Done, Job, LargeStep};
+use crate::worker::{Done, Job};
 use crosstap_export::PrefixGroups;
 use crosstap_protocol::clock::ClockSample;
 use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
@@ -67,11 +68,8 @@ pub enum Input {
         from: NodeId,
         report: Report,
     },
-    /// A worker is about to analyse this, or with `None` is done with it.
-    LargeStep {
-        worker: usize,
-        step: Option<LargeStep>,
-    },
+    /// The steps that workers have been on for [long](RunningStep::LONG). It comes before each `Tick`, if workers can take long.
+    LongSteps(Vec<RunningStep>),
     FromWorker(Done),
     /// This node's disk has a pack file: found at the start, or stored since for this node or another. It is
     /// delivered before the node that sent the objects is told that they are stored.

@@ -1,72 +1,80 @@
 //! Notices when a worker spends long on one batch of one shard.
 //!
 //! Such a node commits nothing meanwhile, but another node would need as long and would have to start afresh. So the
-//! leader [waits for it](crate::controller), for as long as so many packets can take.
-
-use std::collections::BTreeMap;
+//! leader [waits for it](crate::controller), unless the batch hangs. That goes by the processor time that it has used,
+//! so a starved machine makes no batch hang.
 
 use crosstap_packet::{FlowKey, Side};
+use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::messages::LongStep;
 use crosstap_timing::{CaptureTime, Micros, SECOND, STALL, SteadyTime};
 
-use crate::worker::LargeStep;
+use crate::worker::StepOutline;
 
-/// A step that has taken this long is reported.
-const LONG: Micros = SECOND;
-/// A worker that takes longer than this for each packet, a hundred times the usual, is taken to hang.
+/// A hundred times the usual, and more than the tracker lets one key's packets take.
 const SLOWEST_PER_PACKET: Micros = Micros::from_micros(10);
+/// A worker that gets less than one part in so many of a processor is starved or blocked, and another node would be quicker.
+const STARVED: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct LongSteps {
-    /// By worker.
-    running: BTreeMap<usize, Running>,
-    /// When a long step last ended. The commit that it held up needs some more time.
-    ended_at: Option<SteadyTime>,
+    running: Vec<RunningStep>,
+    /// When a long step was last at work. The commit that it held up needs some more time.
+    worked_at: Option<SteadyTime>,
+    /// Of the step that was last reported.
+    busiest_key: Option<((ShardId, CaptureTime), String)>,
 }
 
-struct Running {
-    step: LargeStep,
-    since: SteadyTime,
-    /// Looked up only once the step is long.
-    busiest_key: Option<String>,
+pub struct RunningStep {
+    pub step: StepOutline,
+    pub taken: Micros,
+    /// Its thread's processor time since it began.
+    pub used: Micros,
 }
 
-impl Running {
-    fn hangs(&self, now: SteadyTime) -> bool {
-        now - self.since > STALL + self.step.packets * SLOWEST_PER_PACKET
+impl RunningStep {
+    pub const LONG: Micros = SECOND;
+
+    /// The driver then leaves it its thread, and starts another for the other shards.
+    pub fn hangs(&self) -> bool {
+        self.used > STALL + self.step.packets * SLOWEST_PER_PACKET
     }
 }
 
 impl LongSteps {
-    pub fn begin(&mut self, worker: usize, step: LargeStep, now: SteadyTime) {
-        self.running.insert(worker, Running { step, since: now, busiest_key: None });
-    }
-
-    pub fn end(&mut self, worker: usize, now: SteadyTime) {
-        if self.running.remove(&worker).is_some_and(|running| now - running.since >= LONG) {
-            self.ended_at = Some(now);
+    pub fn handle(&mut self, running: Vec<RunningStep>, now: SteadyTime) {
+        if running.iter().any(RunningStep::hangs) {
+            self.worked_at = None;
+        } else if running.iter().any(|own| STARVED * own.used >= own.taken) {
+            self.worked_at = Some(now);
         }
+        self.running = running;
     }
 
-    /// Whether a long step that does not hang is running or has just ended, which excuses a late commit.
+    /// Whether a long step that does not hang is at work or has just ended, which excuses a late commit.
     pub fn is_working(&self, now: SteadyTime) -> bool {
-        let is_long = |running: &Running| now - running.since >= LONG;
-        !self.running.values().any(|running| running.hangs(now))
-            && (self.running.values().any(is_long) || self.ended_at.is_some_and(|at| now - at < STALL))
+        self.worked_at.is_some_and(|at| now - at < STALL)
     }
 
     /// The step that hangs, or else the one that has taken longest.
-    pub fn longest(&mut self, now: SteadyTime) -> Option<LongStep> {
-        let long = self.running.values_mut().filter(|running| now - running.since >= LONG);
-        let running = long.max_by_key(|running| (running.hangs(now), now - running.since))?;
-        let key = running.busiest_key.get_or_insert_with(|| busiest_key(&running.step)).clone();
-        let LargeStep { shard, start, packets, .. } = running.step;
-        Some(LongStep { shard, start, packets, key, taken: now - running.since, hangs: running.hangs(now) })
+    pub fn longest(&mut self) -> Option<LongStep> {
+        let running = self.running.iter().max_by_key(|own| (own.hangs(), own.taken))?;
+        let StepOutline { shard, start, packets, .. } = running.step;
+        self.busiest_key.take_if(|(of, _)| *of != (shard, start));
+        let (_, key) = self.busiest_key.get_or_insert_with(|| ((shard, start), busiest_key(&running.step)));
+        Some(LongStep {
+            shard,
+            start,
+            packets,
+            key: key.clone(),
+            taken: running.taken,
+            hangs: running.hangs(),
+        })
     }
 }
 
 /// The endpoints of the longest run of packets in the step's slices.
-fn busiest_key(step: &LargeStep) -> String {
+fn busiest_key(step: &StepOutline) -> String {
     let runs = step
         .slices
         .iter()
@@ -79,7 +87,6 @@ fn busiest_key(step: &LargeStep) -> String {
 mod tests {
     use bytes::Bytes;
     use crosstap_packet::Packet;
-    use crosstap_protocol::ids::ShardId;
 
     use super::*;
 
@@ -87,7 +94,8 @@ mod tests {
         SteadyTime::from_secs(second)
     }
 
-    fn begun() -> LongSteps {
+    /// A step of so many packets that has had so many percent of a processor for so many seconds.
+    fn running(packets: u64, percent: u64, seconds: u64) -> Vec<RunningStep> {
         let packet = |port| Packet {
             key: FlowKey::V4([192, 0, 2, 1, 0, port, 192, 0, 2, 9, 0, 80]),
             ..Packet::default()
@@ -96,32 +104,39 @@ mod tests {
             Bytes::copy_from_slice(crosstap_slice::Encoder::default().encode(packets, CaptureTime::ZERO))
         };
         let slices = vec![slice(&[packet(1)]), slice(&[packet(2); 3])];
+        let step = StepOutline { shard: ShardId(7), start: CaptureTime::ZERO, packets, slices };
+        vec![RunningStep { step, taken: seconds * SECOND, used: seconds * SECOND * percent / 100 }]
+    }
+
+    /// Whether such a step excuses its node, and whether it hangs.
+    fn judged(packets: u64, percent: u64, seconds: u64) -> (bool, bool) {
         let mut steps = LongSteps::default();
-        steps.begin(
-            0,
-            LargeStep { shard: ShardId(7), start: CaptureTime::ZERO, packets: 1_000_000, slices },
-            at(0),
-        );
-        steps
+        (1..=seconds).for_each(|second| steps.handle(running(packets, percent, second), at(second)));
+        let longest = steps.longest().unwrap();
+        assert_eq!(longest.key, "192.0.2.1:2 and 192.0.2.9:80");
+        (steps.is_working(at(seconds)), longest.hangs)
     }
 
     #[test]
     fn a_long_step_is_work_for_as_long_as_its_packets_can_take() {
-        let mut steps = begun();
-        assert_eq!([0, 1, 15, 16].map(|second| steps.is_working(at(second))), [false, true, true, false]);
-        assert_eq!(
-            [0, 15, 16].map(|second| steps.longest(at(second)).map(|step| step.hangs)),
-            [None, Some(false), Some(true)]
-        );
-        assert_eq!(steps.longest(at(2)).unwrap().key, "192.0.2.1:2 and 192.0.2.9:80");
+        let (works, hangs) = ((true, false), (false, true));
+        assert_eq!([1, 15, 16].map(|seconds| judged(1_000_000, 100, seconds)), [works, works, hangs]);
+        assert_eq!([5, 6].map(|seconds| judged(4, 100, seconds)), [works, hangs]);
+    }
+
+    #[test]
+    fn a_starved_machine_makes_no_step_hang() {
+        assert_eq!(judged(1_000_000, 50, 29), (true, false));
+        assert_eq!(judged(1_000_000, 10, 100), (false, false));
     }
 
     #[test]
     fn only_a_long_step_excuses_the_commit_that_follows_it() {
-        for (ends_s, excused) in [(0, false), (9, true)] {
-            let mut steps = begun();
-            steps.end(0, at(ends_s));
-            assert_eq!([4, 5].map(|later_s| steps.is_working(at(ends_s + later_s))), [excused, false]);
+        for (was_long, excused) in [(false, false), (true, true)] {
+            let mut steps = LongSteps::default();
+            steps.handle(if was_long { running(1_000_000, 100, 9) } else { Vec::new() }, at(9));
+            steps.handle(Vec::new(), at(9));
+            assert_eq!([4, 5].map(|later_s| steps.is_working(at(9 + later_s))), [excused, false]);
         }
     }
 }

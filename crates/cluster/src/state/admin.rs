@@ -268,6 +268,7 @@ impl ClusterState {
         self.stopped.clear();
         self.owed.clear();
         self.clock_orders = Arc::default();
+        self.directions = Arc::default();
         self.last_files = Default::default();
         Arc::make_mut(&mut self.published).reset_time();
         self.settings.reset_time();

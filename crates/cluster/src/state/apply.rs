@@ -52,6 +52,7 @@ impl ClusterState {
             }
             Command::Busy(notes) => notes.iter().for_each(|note| self.tap_mut(note.tap).note_busy(note)),
             Command::Clocks(changes) => changes.iter().for_each(|change| self.change_clock(change)),
+            Command::Counted { node, counts } => self.judge_directions(*node, counts),
             Command::Marked { minutes } => self.abandoned_minutes.retain(|minute| !minutes.contains(minute)),
             Command::Admit { node, address } => {
                 let member = self.member_mut(*node);

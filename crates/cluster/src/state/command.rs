@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crosstap_conntrack::Count;
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::FeedEnd;
 use crosstap_slice::CaptureSpan;
@@ -80,6 +81,12 @@ pub enum Command {
     Busy(Vec<BusyNote>),
     /// The leader corrects taps' clocks, or says when they moved.
     Clocks(Vec<ClockChange>),
+    /// A node says where its shards' connections have the directions that taps have lost. It is not repeated, since the
+    /// next count will do.
+    Counted {
+        node: NodeId,
+        counts: Vec<Count>,
+    },
 }
 
 impl Command {

@@ -10,6 +10,7 @@ mod admin_log;
 mod apply;
 mod clocks;
 mod command;
+mod directions;
 mod gaps;
 mod last_files;
 mod objects;
@@ -36,7 +37,7 @@ pub use admin_log::AdminLog;
 pub use clocks::ClockChange;
 pub use command::{Command, Commit, Placement, Publication, ShardCommit, TapChange};
 use crosstap_clocks::ClockOrder;
-use crosstap_conntrack::Schedule;
+use crosstap_conntrack::{Schedule, Verdicts};
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
 use crosstap_protocol::boot::Peer;
@@ -92,6 +93,8 @@ pub struct ClusterState {
     pub abandoned: Abandoned,
     /// For each shard that has gone on without some tap, and still takes that tap's packets late.
     pub owed: BTreeMap<ShardId, Arc<Debts>>,
+    /// Whether the directions that taps have lost are at other taps.
+    pub directions: Arc<Verdicts>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,6 +160,7 @@ impl ClusterState {
             last_files: LastFiles::default(),
             clock_orders: Arc::default(),
             owed: BTreeMap::new(),
+            directions: Arc::default(),
             published: Arc::default(),
             copies: WantedCopies::default(),
             abandoned: Abandoned::default(),

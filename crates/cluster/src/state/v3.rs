@@ -86,6 +86,7 @@ impl ClusterState {
             copies: Default::default(),
             abandoned: Default::default(),
             owed: Default::default(),
+            directions: Default::default(),
             taps: Arc::new(self.taps.iter().map(|tap| tap.upgrade(run_from)).collect()),
         }
     }

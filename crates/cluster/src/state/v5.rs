@@ -73,6 +73,7 @@ impl ClusterState {
             copies: self.copies,
             abandoned: self.abandoned,
             owed: self.owed,
+            directions: Default::default(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crosstap_conntrack::Schedule;
+use crosstap_conntrack::{Count, Schedule, Verdicts};
 use crosstap_export::{ExportChunk, Labels};
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{CommitId, ShardId};
@@ -27,6 +27,7 @@ pub enum Job {
     },
     Schedule(Schedule),
     Tiers(Tiers),
+    Directions(Arc<Verdicts>),
     Budget {
         shard_bytes: usize,
     },
@@ -77,6 +78,8 @@ pub enum WorkerEvent {
         dates: Dates,
     },
     Progress(WorkerProgress),
+    /// Where the shards' connections have the directions that taps have lost.
+    Counted(Vec<Count>),
     /// A new tap or timeout starts in time that a shard has passed, so what is not committed must be done again.
     Overtaken,
     /// The workers make no further cut until they are reset.
@@ -86,10 +89,12 @@ pub enum WorkerEvent {
     Sealed(Vec<(String, Object)>),
 }
 
-/// One batch of one shard, with so many packets that its analysis may take long.
-pub struct LargeStep {
+/// One batch of one shard.
+#[derive(Clone)]
+pub struct StepOutline {
     pub shard: ShardId,
     pub start: CaptureTime,
+    /// Both with the late ones.
     pub packets: u64,
     pub slices: Vec<Bytes>,
 }

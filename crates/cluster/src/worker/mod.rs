@@ -42,7 +42,7 @@ use cut::{Cutting, Gathered};
 pub use dates::Dates;
 pub use inspect::{Inspection, Inspector, NextPart, Scan, Scanned};
 pub use io::{
-    Cut, Done, Effort, Job, LargeStep, ShardCut, ShardPanic, ShardState, WorkerEvent, WorkerProgress,
+    Cut, Done, Effort, Job, ShardCut, ShardPanic, ShardState, StepOutline, WorkerEvent, WorkerProgress,
 };
 pub use ownership::is_sharded_under;
 use shard::LoadedShard;
@@ -124,8 +124,8 @@ impl Workers {
             boot_nonce: 0,
             taps: Arc::default(),
             spans: CaptureSpans::default(),
-            lost_directions: LostDirections::default(),
             clock_doubts: Default::default(),
+            lost_directions: LostDirections::new(cluster.directions.clone()),
             labels: Arc::default(),
             shards: BTreeMap::new(),
             tiers: cluster.tiers(),
@@ -152,6 +152,7 @@ impl Workers {
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Schedule(schedule) => self.set_schedule(schedule),
             Job::Tiers(tiers) => self.set_tiers(tiers),
+            Job::Directions(verdicts) => self.lost_directions.verdicts = verdicts,
             Job::Budget { shard_bytes } => {
                 let sizes = self.shards.iter().map(|(&id, shard)| (id, shard.sizes.table_bytes));
                 self.tables = TableBudget::new(shard_bytes, self.threads, sizes);
@@ -176,7 +177,7 @@ impl Workers {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
                     for lost in &part.gaps.lost_directions {
-                        self.lost_directions.handle_loss(tap, lost, data.step_start);
+                        self.lost_directions.handle_loss(tap, lost);
                     }
                     is_late |= data.step_start < shard.position;
                     shard.receive(&self.taps, tap, incarnation, data.step_start, part);
@@ -214,7 +215,7 @@ impl Workers {
         self.chores.push_back(Work::Free(std::mem::take(&mut self.shards).into_values().collect()));
         self.tables.clear();
         self.clock_doubts = Default::default();
-        self.lost_directions = LostDirections::default();
+        self.lost_directions.reset();
         (self.ready, self.stepping, self.loads) = Default::default();
         (self.minutes, self.gathered, self.cutting, self.delta_bytes) = Default::default();
         (self.boot_nonce, self.has_failed) = (boot_nonce, false);

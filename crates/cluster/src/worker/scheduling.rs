@@ -132,7 +132,7 @@ impl Workers {
         let most_late_packets =
             (self.output_budget_bytes / self.threads / OUTPUT_BYTES_PER_PACKET).max(1) as u64;
         let mut step = shard.plan_step(&self.taps, id >= self.tiers.first_paused, most_late_packets);
-        step.lost_directions = self.lost_directions.gaps(id.0, step.to);
+        step.lost_directions = self.lost_directions.gaps(id.0, position..step.to);
         let questions = self.lost_directions.questions(id.0, step.to);
         self.minutes.extend((step.to > position).then_some(minute_of(step.to)));
         if shard.is_ready(&self.taps) {
@@ -264,7 +264,11 @@ impl Workers {
                 self.tables.settle(id, table_bytes, budget_bytes);
                 self.effort.busy += took;
                 for answer in tracked.answers {
-                    self.lost_directions.handle_answer(answer, (id.0, self.shards.len()), step.to);
+                    self.lost_directions.handle_answer(answer, (id.0, self.shards.len()));
+                }
+                let counts = self.lost_directions.take_counts();
+                if !counts.is_empty() {
+                    self.emit(WorkerEvent::Counted(counts));
                 }
                 self.effort.steps += u64::from(step.paused.is_none() && step.to > step.from);
                 self.stepping.remove(&(step.from, id));

@@ -193,8 +193,9 @@ impl ShardTables {
             self.tracker.declare_gap(*tap, gap.clone()).inspect(|late| out.note_late_gap(late));
         }
         for (tap, gap) in &step.lost_directions {
+            let Some(gap) = self.tracker.untold_loss(*tap, gap.clone()) else { continue };
             out.note_gap(*tap, gap.clone());
-            self.tracker.declare_lost_direction(*tap, gap.clone()).inspect(|late| out.note_late_gap(late));
+            self.tracker.declare_lost_direction(*tap, gap).inspect(|late| out.note_late_gap(late));
         }
         if let Some(from) = step.refused_from {
             self.tracker.declare_state_lost(from..to);

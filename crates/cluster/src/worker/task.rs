@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crosstap_conntrack::{Question, Schedule, TrackerScratch, Whereabouts};
+use crosstap_conntrack::{Answer, Schedule, TrackerScratch};
 use crosstap_export::{ExportChunk, Labels};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_timing::CaptureTime;
@@ -11,11 +11,8 @@ use super::envelope::EnvelopeHeader;
 use super::output::ThreadOutput;
 use super::shard::LoadedShard;
 use super::tables::{Change, Extent, Loan, ShardTables, Step};
-use super::{LargeStep, ShardCut, ShardPanic, ShardState, WorkCounters};
+use super::{ShardCut, ShardPanic, ShardState, StepOutline, WorkCounters};
 use crate::object::Object;
-
-/// Fewer packets than this take well under a second, whatever they are.
-const LARGE_STEP_PACKETS: u64 = 50_000;
 
 /// A commit waits for the peer that gets most of it. At full load, each gets about this much of its deltas.
 const RECORD_FILE_BYTES: usize = 10_000_000;
@@ -83,7 +80,7 @@ pub(super) struct TrackingResult {
     /// A step has no slices any more.
     pub change: Change,
     pub has_changed: bool,
-    pub answers: Vec<(Question, Whereabouts)>,
+    pub answers: Vec<Answer>,
     pub packets: u64,
     pub records: u64,
     pub output: Box<ThreadOutput>,
@@ -92,11 +89,12 @@ pub(super) struct TrackingResult {
 }
 
 impl Task {
-    /// The step that this analyses, if it is large. The driver tells the node of it around the call of `run`.
-    pub fn large_step(&self) -> Option<LargeStep> {
-        let (shard, step) = self.step().filter(|(_, step)| step.packets() >= LARGE_STEP_PACKETS)?;
-        let slices = step.slices.iter().map(|(_, slice)| slice.bytes.clone()).collect();
-        Some(LargeStep { shard, start: step.start, packets: step.packets(), slices })
+    /// The step that this analyses. The driver tells the node if `run` takes long.
+    pub fn outline(&self) -> Option<StepOutline> {
+        let (shard, step) = self.step()?;
+        let slices = step.late.iter().flat_map(|(_, slices)| slices).chain(&step.slices);
+        let slices = slices.map(|(_, slice)| slice.bytes.clone()).collect();
+        Some(StepOutline { shard, start: step.start, packets: step.packets(), slices })
     }
 
     /// The shard and its position, if this takes late slices.
@@ -144,10 +142,7 @@ impl Task {
                     }
                     let questions =
                         if let Change::Step { questions, .. } = &change { &questions[..] } else { &[] };
-                    (
-                        has_changed,
-                        Vec::from_iter(questions.iter().map(|&asked| loan.tables.tracker.answer(asked))),
-                    )
+                    (has_changed, loan.tables.tracker.answer(questions))
                 });
                 let (step_start, packets, slices) = match &mut change {
                     Change::Step { step, .. } => {

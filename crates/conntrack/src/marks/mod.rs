@@ -15,6 +15,7 @@ mod skipped_tunnels;
 pub(crate) mod unwatched;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crosstap_packet::{FlowKey, Side, TapId};
@@ -68,12 +69,18 @@ impl FeedMarks {
         self.lost_directions.declare(Outage { tap: Some(tap), start, end }, settled);
     }
 
-    pub fn has_lost_direction(&mut self, tap: TapId, window: Range<CaptureTime>) -> bool {
-        self.lost_directions.during(window).1.contains(&tap)
+    /// The part of `gap` after what it has been told of the tap's lost direction.
+    pub fn untold_loss(&self, tap: TapId, gap: Range<CaptureTime>) -> Range<CaptureTime> {
+        self.lost_directions.end_of_gap_at(tap, gap.start).unwrap_or(gap.start)..gap.end
     }
 
-    pub fn has_gap_at(&mut self, tap: TapId, time: CaptureTime) -> bool {
-        self.outages.during(time..time.saturating_add(crosstap_timing::MICROSECOND)).1.contains(&tap)
+    /// The taps whose packets from this time on it lacks so far. A direction that `but` has lost does not count.
+    pub fn missing_since(&mut self, time: CaptureTime, but: TapId) -> BTreeSet<TapId> {
+        let one_sided = self.lost_directions.during(time..CaptureTime::MAX - MICROSECOND).1;
+        let mut missing = BTreeSet::from_iter(one_sided.iter().copied().filter(|&tap| tap != but));
+        missing.extend(self.outages.during(time..CaptureTime::MAX - MICROSECOND).1);
+        missing.extend(self.owed.before(CaptureTime::MAX).map(|(tap, _)| tap));
+        missing
     }
 
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, settled: CaptureTime) {

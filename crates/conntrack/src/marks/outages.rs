@@ -146,6 +146,12 @@ impl FeedOutages {
             .any(|own| own.tap == Some(tap) && own.start < window.end && own.end > window.start)
     }
 
+    /// The end of the gap that a tap had at this time.
+    pub fn end_of_gap_at(&self, tap: TapId, time: CaptureTime) -> Option<CaptureTime> {
+        let is_then = |own: &&Outage| own.tap == Some(tap) && (own.start..own.end).contains(&time);
+        self.outages.iter().find(is_then).map(|own| own.end)
+    }
+
     /// Whether any outage overlaps `window`, which ends at or after the settled time.
     #[inline]
     pub fn overlap(&mut self, window: Range<CaptureTime>) -> bool {

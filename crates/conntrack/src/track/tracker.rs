@@ -140,6 +140,11 @@ impl Tracker {
         self.late_gap(tap, interval)
     }
 
+    /// The part of such an interval that has not been declared to it, perhaps at an earlier owner.
+    pub fn untold_loss(&self, tap: TapId, interval: Range<CaptureTime>) -> Option<Range<CaptureTime>> {
+        Some(self.state.marks.untold_loss(tap, interval)).filter(|rest| !rest.is_empty())
+    }
+
     /// No record is still to close that ends before this time.
     fn settled(&self) -> CaptureTime {
         if self.has_overdue { CaptureTime::ZERO } else { self.state.marks.settled(&self.state.time) }

@@ -212,6 +212,18 @@ fn a_new_agent_finds_a_side_that_was_lost_just_before_it_began() {
 }
 
 #[test]
+fn a_new_agent_finds_a_side_that_is_lost_in_its_first_seconds() {
+    for lost_ms in (10_100..14_000).step_by(350) {
+        let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
+        let frames = two_sides(case, &(lost_ms..END_MS));
+        let (_, busy, _) = run_agent(case, &frames, 0..10_000, BusySources::default());
+        let (.., later) = run_agent(case, &frames, 10_000..END_MS, busy);
+        let lost = last_lost_direction(later).unwrap_or_else(|| panic!("a loss at {lost_ms} ms is missed"));
+        assert!((at(lost_ms - 200)..at(lost_ms)).contains(&lost.start), "{lost_ms}: {lost:?}");
+    }
+}
+
+#[test]
 fn a_new_agent_does_not_expect_a_side_that_is_drained() {
     let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
     let (mut frames, mut bfd) = (two_sides(case, &(5000..END_MS)), datagram(9, 3784));

@@ -116,6 +116,7 @@ impl Census<'_> {
         let obstacle = (self.lacks_disks(leaving, bytes))
             .or_else(|| self.lacks_votes(leaving, voters))
             .or_else(|| self.lacks_heir(leaving))
+            .or_else(|| self.lacks_relay(leaving))
             .or_else(|| self.lacks_publisher(leaving))?;
         Some(Obstacle {
             reason: format!("without node {}, {}", self.name(leaving), obstacle.reason),
@@ -202,6 +203,19 @@ impl Census<'_> {
         let hears_enough = |heir| unheard(heir).all(|tap| unheard(leaving).any(|own| own == tap));
         (is_admitted(&leaving) && !self.staying(leaving).filter(is_admitted).any(hears_enough))
             .then(|| passing("no admitted node that hears the taps could take the shards".into()))
+    }
+
+    /// A tap that the others hear only through a node needs one that stays, and that it reaches directly.
+    fn lacks_relay(&self, leaving: NodeId) -> Option<Obstacle> {
+        let is_direct = |node, tap| {
+            let report = &self.reports[&node];
+            let is_silent = report.lags.iter().any(|lag| lag.tap == tap && lag.silent > Micros::ZERO);
+            !is_silent && !report.relayed_taps.contains(&tap)
+        };
+        let mut relayed = self.staying(leaving).flat_map(|node| &self.reports[&node].relayed_taps);
+        let tap = relayed.find(|&&tap| !self.staying(leaving).any(|node| is_direct(node, tap)))?;
+        let name = &self.cluster.taps.get(usize::from(*tap))?.spec.name;
+        Some(lasting(format!("tap {name} would reach no node, since its ways to all the others are dark")))
     }
 
     /// Only a file's holders publish it, and any node can come to be the last one that runs.

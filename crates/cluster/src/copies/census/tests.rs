@@ -217,13 +217,14 @@ fn restarts_and_retirements_need_the_same_of_the_nodes_that_stay() {
         give_up: CaptureTime::ZERO,
     };
     type Fault = fn(&mut Case, usize);
-    let faults: [(Fault, &str); 7] = [
+    let faults: [(Fault, &str); 8] = [
         (|case, node| case.inventory(node).disk = DiskState::Refusing, "is full"),
         (|case, node| case.inventory(node).disk = DiskState::Silent, "has not answered"),
         (|case, node| case.inventory(node).disk = DiskState::Damaging, "does not return"),
         (|case, node| case.report(node).hears = vec![NodeId(2)], "too few voters"),
         (|case, node| case.report(node).lags.push(SILENT), "no admitted node"),
         (|case, node| Arc::make_mut(&mut case.cluster.members[node]).admitted = false, "no admitted node"),
+        (|case, node| case.report(node).relayed_taps.push(0), "would reach no node"),
         (|case, node| case.report(node).publishes = false, "cannot publish"),
     ];
     for (fault, words) in faults {
@@ -240,6 +241,14 @@ fn restarts_and_retirements_need_the_same_of_the_nodes_that_stay() {
             assert!(obstacle.as_ref().is_some_and(|why| why.contains(words)), "{obstacle:?}, not {words}");
         }
     }
+}
+
+#[test]
+fn a_relay_may_be_restarted_if_another_node_can_stand_in_for_it() {
+    let mut case = Case::new("abc");
+    case.cluster.taps = ClusterState::sample(&[CaptureTime::ZERO]).taps;
+    case.report(0).relayed_taps.push(0);
+    assert_eq!(case.restart_obstacle(), None);
 }
 
 #[test]

@@ -115,6 +115,7 @@ impl ClusterState {
             copies: Default::default(),
             abandoned: Default::default(),
             owed: Default::default(),
+            directions: Default::default(),
         }
     }
 }
