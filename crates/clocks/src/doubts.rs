@@ -11,17 +11,24 @@ use crosstap_timing::{CaptureTime, ClockMove, MINUTE, Micros, SignedMicros};
 
 use crate::bounds::WayName;
 use crate::evidence::{Precedence, Proof};
-use crate::ways::Way;
+use crate::ways::{Accusation, Way};
 
 #[derive(Default)]
 pub struct Doubts {
     /// On the corrected clocks.
     ways: BTreeMap<WayName, Way>,
-    /// Where the doubt ends that each way has raised.
-    raised: BTreeMap<WayName, CaptureTime>,
-    /// The same for each tap.
+    raised: BTreeMap<WayName, Raised>,
+    /// Where the doubt of each tap ends.
     doubted: BTreeMap<TapId, CaptureTime>,
     newest: CaptureTime,
+}
+
+/// A way's doubt.
+#[derive(Clone, Copy)]
+struct Raised {
+    until: CaptureTime,
+    /// How long its clients took to raise it. They must keep up half of that pace, or one could go on in the name of all.
+    took: Micros,
 }
 
 impl Doubts {
@@ -39,11 +46,14 @@ impl Doubts {
         let (name, tolerance) = ((new.from, new.to, new.proof), ClockMove::HARMLESS.signed());
         let way = self.ways.entry(name).or_default();
         way.add(new, SignedMicros::ZERO);
-        if new.delay >= -tolerance || self.raised.get(&name) >= Some(&until) {
+        if new.delay >= -tolerance || self.raised.get(&name).is_some_and(|own| own.until >= until) {
             return None;
         }
-        let start = way.accusation(new.proof, SignedMicros::ZERO, tolerance)?.after.saturating_sub(step);
-        self.raised.insert(name, until);
+        let took = self.raised.remove(&name).map(|own| own.took);
+        took.inspect(|&took| way.forget_before(until.saturating_sub(2 * took)));
+        let Accusation { since, after, .. } = way.accusation(new.proof, SignedMicros::ZERO, tolerance)?;
+        self.raised.insert(name, Raised { until, took: took.unwrap_or(until.saturating_since(since)) });
+        let start = after.saturating_sub(step);
         let tap = std::cmp::max_by_key(new.from, new.to, |&tap| self.blame(tap, start));
         let doubted = self.doubted.entry(tap).or_default();
         let span = start.max(*doubted)..until;
@@ -54,7 +64,7 @@ impl Doubts {
     /// It is greater for a tap that has contradicted more ways `since` then, or that has fewer to speak for it.
     fn blame(&self, tap: TapId, since: CaptureTime) -> (usize, Reverse<usize>) {
         let passes = |&(from, to, _): &WayName| from == tap || to == tap;
-        let raised = self.raised.iter().filter(|&(name, &until)| passes(name) && until > since);
+        let raised = self.raised.iter().filter(|(name, own)| passes(name) && own.until > since);
         let current =
             self.ways.iter().filter(|(name, way)| passes(name) && way.witnesses_since(since).len() > 0);
         (raised.count(), Reverse(current.count()))

@@ -64,6 +64,11 @@ impl Way {
         !self.words.is_empty()
     }
 
+    pub fn forget_before(&mut self, time: CaptureTime) {
+        self.words.retain(|own| own.time >= time);
+        self.bound = None;
+    }
+
     /// On the uncorrected clocks.
     pub fn bound(&mut self, proof: Proof) -> Option<SignedMicros> {
         let bound = self.bound.unwrap_or_else(|| self.bound_since(proof, CaptureTime::ZERO));

@@ -11,7 +11,8 @@ use crosstap_timing::SignedMicros;
 
 /// Each tap with bounds both ways has one. If a clock was wrong, all have.
 pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
-    let (tables, wrong) = (&summary.tables, &summary.clock_corrections);
+    let (tables, known) = (&summary.tables, &summary.clock_corrections);
+    let wrong = HashMap::<_, _>::from_iter(known.iter().filter(|(_, ahead)| !ahead.is_zero()));
     let taps = tables.aggregates(Scope::Tap).rows().iter().map(|&((tap, _), _)| tap);
     let taps = Vec::from_iter(BTreeSet::from_iter(taps.filter(|tap| !wrong.contains_key(tap))));
     let mut bounds = Bounds::none(taps.len());
@@ -22,9 +23,12 @@ pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
             bounds.add(from, to, SignedMicros::from_micros(delay_us.into()));
         }
     }
-    let found = bounds.offsets(&bounds.solve(&vec![Clock::default(); taps.len()]));
+    let moves = bounds.solve(&vec![Clock::default(); taps.len()]);
+    // Delays that contradict the leader are from a time when some clock was wrong.
+    let is_outdated = taps.iter().zip(&moves).any(|(tap, by)| known.contains_key(tap) && !by.is_zero());
+    let found = if is_outdated { vec![None; taps.len()] } else { bounds.offsets(&moves) };
     let unbounded = |ahead| Offset { ahead, error: None };
-    let sound = (!wrong.is_empty()).then_some(unbounded(SignedMicros::ZERO));
+    let sound = (is_outdated || !wrong.is_empty()).then_some(unbounded(SignedMicros::ZERO));
     let others = taps.iter().zip(found).filter_map(|(&tap, found)| Some((tap, found.or(sound)?)));
-    others.chain(wrong.iter().map(|(&tap, &ahead)| (tap, unbounded(ahead)))).collect()
+    others.chain(wrong.into_iter().map(|(&tap, &ahead)| (tap, unbounded(ahead)))).collect()
 }

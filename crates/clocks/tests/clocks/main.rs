@@ -1,4 +1,5 @@
 mod correction;
+mod doubts;
 mod solver;
 mod steering;
 mod traffic;

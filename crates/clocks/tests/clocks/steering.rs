@@ -1,6 +1,7 @@
 //! Running clocks that are true, off, set right, drifting or lied about.
 
-use crosstap_packet::{Flags, Segment, Side, TapId};
+use crosstap_clocks::{KeyPast, KeySampler, Steering};
+use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_timing::{ClockMove, Micros, SECOND};
 
 use crate::traffic::*;
@@ -206,4 +207,48 @@ fn one_client_among_many_makes_no_round_trip_null() {
         [short(SPLIT)(second), vec![talk(0, second, SPLIT, [8000 - lead_us, 8000 + lead_us])]].concat()
     };
     assert_eq!(run(120, talks, |_, _| 0).orders, <[_; 3]>::default());
+}
+
+#[test]
+fn what_is_known_of_series_is_forgotten_although_taps_match_only_by_timestamps() {
+    let stamped = |tap, ms, sender, ts_val, ts_ecr| {
+        let (time, marks) = (START + Micros::from_millis(ms), Marks::TIMESTAMPS);
+        (
+            tap,
+            Segment {
+                time,
+                sender,
+                ts_val,
+                ts_ecr,
+                marks,
+                flags: Flags::ACK,
+                seq: 1000 + ts_val,
+                ..Segment::default()
+            },
+        )
+    };
+    let (mut sampler, mut steering) = (KeySampler::default(), Steering::default());
+    let [client, server] = ["10.0.0.1:1024", "10.1.0.0:80"].map(|end| end.parse().unwrap());
+    let past = || KeyPast::Established { client: Side::Low, next_seq: [0; 2] };
+    let packets = [stamped(0, 0, Side::Low, 7, 1), stamped(1, 8, Side::High, 9, 7)];
+    sampler.begin_step(1);
+    sampler.add(&FlowKey::of(client, server).unwrap().0, past, packets.into_iter());
+    let evidence = sampler.take_evidence();
+    assert!(evidence.precedences.is_empty());
+    steering.add(evidence, &[Default::default(); 2]);
+    assert_eq!(steering.newest(), START, "it forgets by this time");
+}
+
+#[test]
+#[should_panic(expected = "the step is not noticed")]
+fn a_step_within_the_delay_between_two_taps_is_noticed_by_short_connections() {
+    let outcome = run(100, short(SPLIT), only(1, |time_us| if time_us < 60_000_000 { 0 } else { 3000 }));
+    assert!(moved(&outcome, 55..65) >= ClockMove::HARMLESS, "the step is not noticed");
+}
+
+#[test]
+#[should_panic(expected = "the clock stays wrong")]
+fn a_clock_is_corrected_that_shares_only_one_direction_with_its_neighbour() {
+    let outcome = run(40, short([&[0], &[2, 1]]), only(1, |_| -5000));
+    assert_ne!(outcome.targets_us(), [0; 3], "the clock stays wrong");
 }

@@ -417,3 +417,35 @@ fn full_tables_make_room_for_late_slices_only_while_time_is_owed() {
     let budgets = [budget_of_next_step(&mut calm, 0), budget_of_next_step(&mut worker_in_debt(), 11)];
     assert_eq!(budgets, [100_000, 98_000]);
 }
+
+#[test]
+fn what_one_shard_shows_of_a_capturing_taps_clock_reaches_the_others_without_a_message() {
+    for is_steered in [true, false] {
+        let mut worker = worker(&[CaptureTime::ZERO; 2]);
+        let taps = Arc::new(vec![worker.taps[0].clone(); 2]);
+        let labels =
+            Labels::new(["a", "b"].map(|tap| (tap.into(), "site".into())).into(), Default::default());
+        worker.handle(Job::Taps { taps, labels: Arc::new(labels) });
+        for (second, tap) in (0..12u8).flat_map(|second| [(second, 0), (second, 1)]) {
+            let step_start = CaptureTime::from_secs(second.into());
+            let ends = [([10, 0, 0, second], 40_000), ([10, 0, 1, 0], 80)].map(std::net::SocketAddr::from);
+            let (key, client) = FlowKey::of(ends[0], ends[1]).unwrap();
+            let packet = |ms, sender, flags, seq, ack| {
+                let time = step_start + Micros::from_millis(ms);
+                Packet { key, segment: Segment { time, sender, flags, seq, ack, ..Segment::default() } }
+            };
+            // The second tap's clock is ahead, so the ACK seems to come before the SYN-ACK.
+            let packets = match tap {
+                0 => vec![packet(10, client, Flags::SYN, 1, 0), packet(30, client, Flags::ACK, 2, 8)],
+                _ => vec![packet(120, client.other(), Flags::SYN | Flags::ACK, 7, 2)],
+            };
+            let slice = Encoder::default().encode(&packets, step_start).to_vec().into();
+            let (gaps, packets) = (Gaps::default(), packets.len() as u32);
+            let parts = vec![Part { shard: ShardId(0), covers: SECOND, gaps, slice, packets }];
+            let data = Data { step_start, settled: CaptureTime::ZERO, is_steered, parts };
+            worker.handle(Job::Data { tap, incarnation: 1, data });
+            while worker.work() {}
+        }
+        assert_eq!(worker.shard(ShardId(1)).lend().clock_moves.is_empty(), !is_steered);
+    }
+}

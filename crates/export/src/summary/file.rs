@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_timing::SignedMicros;
+use crosstap_timing::{CaptureTime, SignedMicros};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -131,6 +131,10 @@ impl Summary {
         )
     }
 
+    fn last_sample(&self) -> Option<CaptureTime> {
+        self.tables.health.rows().iter().flat_map(|(_, samples)| samples).map(|own| own.time).max()
+    }
+
     /// Adds the file's rows. `path` is where a commit's file was found.
     pub fn add_file(&mut self, file: &[u8], path: Option<&str>, wanted: Wanted) -> Result<(), FormatError> {
         let contents = decode(file)?;
@@ -140,9 +144,6 @@ impl Summary {
         for key in contents.sites {
             let (tap, site) = own_key(key, &ids)?;
             self.sites.insert(tap, site);
-        }
-        for (place, correction) in contents.clock_corrections {
-            self.clock_corrections.insert(own_key((place, 0), &ids)?.0, correction);
         }
         let is_wanted = |scope| match wanted.scope {
             Some(wanted) => wanted as usize == scope,
@@ -168,7 +169,14 @@ impl Summary {
                 version => add_extended_rows(table, rows, &ids, version)?,
             }
         }
+        // A minute's files come in any order, and the corrections of its latest sample count.
+        let sampled = self.last_sample();
         add_rows(&mut self.tables.health, contents.health, &ids)?;
+        let is_latest = self.last_sample() > sampled;
+        for (place, correction) in contents.clock_corrections {
+            let known = self.clock_corrections.entry(own_key((place, 0), &ids)?.0).or_insert(correction);
+            *known = if is_latest { correction } else { *known };
+        }
         add_rows(&mut self.tables.missed_bytes, contents.later.missed_bytes, &ids)?;
         add_rows(&mut self.tables.drops, contents.later.drops, &ids)?;
         add_rows(&mut self.tables.nats, contents.newest.nats, &ids)?;

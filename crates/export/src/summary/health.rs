@@ -15,8 +15,8 @@ pub struct TapHealth {
     pub lag: Option<Micros>,
     /// The cluster's running total of capture time for which it lacks some of the tap's packets.
     pub gap: Micros,
-    /// How far its clock is ahead, if that has been found to be wrong.
-    pub clock_correction: SignedMicros,
+    /// How far its clock is ahead, if that has been found to be wrong. Zero if it was found right.
+    pub clock_correction: Option<SignedMicros>,
     /// A retired tap has no sample.
     pub retired: bool,
 }
@@ -48,7 +48,7 @@ pub fn health_file(name: &str, time: CaptureTime, taps: &[TapHealth]) -> ExportF
             summary.tables.absences.row((tap, NO_NAME)).retired = true;
             continue;
         }
-        summary.clock_corrections.extend((!clock_correction.is_zero()).then_some((tap, clock_correction)));
+        summary.clock_corrections.extend(clock_correction.map(|own| (tap, own)));
         summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
             time,
             gap,

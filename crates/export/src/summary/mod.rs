@@ -114,7 +114,7 @@ pub struct Summary {
     pub names: NameTable,
     /// Each tap's site.
     pub sites: BTreeMap<NameId, NameId>,
-    /// How far ahead the clocks were that were found to be wrong.
+    /// How far ahead the clocks were that were found to be wrong, and zero for those that the leader last found right.
     pub clock_corrections: BTreeMap<NameId, SignedMicros>,
     pub tables: SummaryTables,
     /// The files that it should hold and does not.

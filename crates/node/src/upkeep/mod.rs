@@ -198,14 +198,14 @@ impl RepeatedTask {
 
 fn health(status: &Status) -> Vec<TapHealth> {
     let taps = status.taps.iter().map(|tap| {
-        let counters = tap.books.as_ref();
+        let correction = tap.books.as_ref().map_or(SignedMicros::ZERO, |counters| counters.clock_correction)
+            + tap.wrong_clock().map_or(SignedMicros::ZERO, |offset| offset.ahead);
         TapHealth {
             tap: tap.name.clone(),
             site: tap.site.clone(),
             lag: tap.lag,
             gap: tap.gap,
-            clock_correction: counters.map_or(SignedMicros::ZERO, |counters| counters.clock_correction)
-                + tap.wrong_clock().map_or(SignedMicros::ZERO, |offset| offset.ahead),
+            clock_correction: (tap.clock_offset.is_some() || !correction.is_zero()).then_some(correction),
             retired: tap.state == TapState::Retired,
         }
     });

@@ -26,7 +26,7 @@ async fn a_corrected_clock_has_no_margin_since_its_delays_may_be_from_before_the
     let fixture = Fixture::full().await;
     let before = fixture.report(ReportKind::Taps, &Query::default()).await;
     let (tap, site) = (before[0]["tap"].as_str().unwrap().into(), before[0]["site"].as_str().unwrap().into());
-    let clock_correction = SignedMicros::from_micros(31_000);
+    let clock_correction = Some(SignedMicros::from_micros(31_000));
     let health = TapHealth { tap, site, clock_correction, ..TapHealth::default() };
     fixture.publish(&[health_file("n1-corrected", fixture.records[0].last_seen, &[health])]).await;
     let rows = fixture.report(ReportKind::Taps, &Query::default()).await;
@@ -36,6 +36,27 @@ async fn a_corrected_clock_has_no_margin_since_its_delays_may_be_from_before_the
         json!([31_000, null])
     );
     assert!(others.iter().all(|row| row["clock_error_us"].is_i64()), "{others:?}");
+}
+
+#[tokio::test]
+async fn a_correction_that_was_undone_is_not_shown_whichever_file_is_read_first() {
+    for names in [["n1-a", "n1-b"], ["n1-b", "n1-a"]] {
+        let fixture = Fixture::full().await;
+        let before = fixture.report(ReportKind::Taps, &Query::default()).await;
+        let (tap, site) = (before[0]["tap"].as_str().unwrap(), before[0]["site"].as_str().unwrap());
+        for (name, (after_s, us)) in names.into_iter().zip([(0, 31_000), (10, 0)]) {
+            let clock_correction = Some(SignedMicros::from_micros(us));
+            let health =
+                TapHealth { tap: tap.into(), site: site.into(), clock_correction, ..TapHealth::default() };
+            let time = fixture.records[0].last_seen.floor(60 * SECOND) + after_s * SECOND;
+            fixture.publish(&[health_file(name, time, &[health])]).await;
+        }
+        let rows = fixture.report(ReportKind::Taps, &Query::default()).await;
+        assert_eq!(
+            rows.iter().find(|row| row["tap"] == tap).unwrap()["clock_offset_us"],
+            before[0]["clock_offset_us"]
+        );
+    }
 }
 
 fn at(time: &str) -> CaptureTime {
