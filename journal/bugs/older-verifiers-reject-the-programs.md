@@ -10,7 +10,16 @@ Two helpers' lengths were bounded by branches alone. And the recorder's test for
 **Fix.** The lengths are masked, and that test uses a sum that the verifier does not tie to the register. All programs are loaded before any is attached, and an error has the verifier's last line.
 Granting `CAP_PERFMON` was the other option. The agent could not have dropped it, since it loads programs again whenever it changes its path.
 
-XDP now runs on Debian's 6.1 too. The recorder then took 600,000 of the verifier's million steps, and 5 s in the guest, since it also followed the impossible way of each test on a port's meaning. With ports that lead straight to their code, it takes 311,000 steps and 0.9 s on 6.1.197, and 291,000 and 1.2 s on 6.12.124. Kernels between them were not tried. One that refuses it gets the rings.
+XDP now runs on Debian's 6.1 too. That took two more changes to the recorder, since the verifier gives up after a million steps:
+
+| The recorder | Steps on 6.1.197 | On 6.12.124 |
+|---|--:|--:|
+| As above, with one possible CPU | 600,000 | 616,000 |
+| Ports lead straight to their code, so that no branch has an outcome that the verifier knows | 311,000 | 291,000 |
+| The same with two CPUs, which our first test lacked and the tester's script had | too many | 291,000 |
+| It points to its CPU's memory only after the walk, which the verifier had repeated for each such pointer | 444,000 | 348,000 |
+
+That is 1.2 and 1.4 billion of the guest's instructions. Kernels between the two were not tried. One that refuses the recorder gets the rings.
 
 **Test.** `each_path_counts_every_frame_on_linux_6_1` and `…_6_12` boot those kernels under QEMU, whose clock follows the guest's instructions. `a_program_that_is_rejected_gives_the_verifiers_reason`.
 

@@ -100,7 +100,8 @@ fn boot(package: &str, release: &str) {
     assert!(Command::new("sh").args(["-c", pack]).current_dir(&root).output().unwrap().status.success());
 
     // The guest's clock follows its instructions, so a busy host changes nothing in it.
-    let machine = "-accel tcg -icount shift=0,sleep=off -cpu max -m 2048 -nodefaults -display none -serial stdio -no-reboot";
+    // With only one possible CPU, the programs would have less to prove.
+    let machine = "-accel tcg -icount shift=0,sleep=off -cpu max -smp 1,maxcpus=8 -m 2048 -nodefaults -display none -serial stdio -no-reboot";
     let mut command = Command::new("timeout");
     command.arg("30m").arg(qemu).args(machine.split(' ')).arg("-kernel").arg(kernel.join("vmlinuz"));
     command.args(["-initrd", "initrd", "-append", "console=ttyS0 quiet panic=-1"]);

@@ -204,12 +204,20 @@ impl Board {
         (self.read_desk(cpu, BUSY) != 0).then(|| self.read_desk(cpu, STAMP))
     }
 
-    /// Points [`DESK`] to this CPU's, and leaves in [`RESULT`] how far that is from the first.
-    pub fn find_desk(&self, program: &mut Program) {
+    /// Points [`DESK`] to this CPU's.
+    fn find_desk(&self, program: &mut Program) {
+        self.point_to_desk(self.find_cpu(program), RESULT);
+    }
+
+    /// Leaves in [`RESULT`] how far what belongs to this CPU is from the first one's.
+    pub fn find_cpu<'a>(&self, program: &'a mut Program) -> &'a mut Program {
         let mask = self.cpus.next_power_of_two() as i32 - 1;
         program.call(helper::GET_SMP_PROCESSOR_ID).compute(BPF_AND, RESULT, Number(mask));
-        program.compute(BPF_LSH, RESULT, Number(CPU_BYTES.ilog2() as i32));
-        program.set_address(DESK, &self.map, DESKS).compute(BPF_ADD, DESK, In(RESULT));
+        program.compute(BPF_LSH, RESULT, Number(CPU_BYTES.ilog2() as i32))
+    }
+
+    pub fn point_to_desk(&self, program: &mut Program, cpu: Register) {
+        program.set_address(DESK, &self.map, DESKS).compute(BPF_ADD, DESK, In(cpu));
     }
 
     /// Goes on in the first recorder from this seat on. If there is none, it ends the frame's turn.

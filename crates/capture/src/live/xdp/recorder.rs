@@ -34,13 +34,18 @@ const NEXT_HEAD: Register = ARGUMENTS[4];
 pub fn recorder(board: &Board, pool: &Pool, alarm: &Alarm, seat: u32) -> Program {
     let ([first, ..], mut program) = (ARGUMENTS, Program::default());
     let [full, copied, done] = program.labels();
-    board.find_desk(program.set(FRAME, In(first)));
-    program.set_address(LANE, &pool.states, 0).compute(BPF_ADD, LANE, In(RESULT));
+    // Without `CAP_PERFMON`, the verifier checks once more all that follows the addition of a register to a pointer. So
+    // the long walk comes first, and borrows those pointers' registers.
+    let (cpu, wire_len) = (LANE, DESK);
+    board.find_cpu(program.set(FRAME, In(first))).set(cpu, In(RESULT));
     program.set(first, In(FRAME)).call(helper::XDP_GET_BUFF_LEN);
-    program.set(LIMIT, In(RESULT)).set(KEPT, In(RESULT)).store(BPF_W, (LANE, state::WIRE_LEN), In(LIMIT));
+    program.set(LIMIT, In(RESULT)).set(KEPT, In(RESULT)).set(wire_len, In(RESULT));
     program.unless((LIMIT, BPF_JLT, Number(LONG_BYTES.into())), measure);
     // The verifier forgets what passes through a map, and so checks the rest only once.
-    program.store(BPF_W, (LANE, state::KEPT), In(KEPT));
+    program.set_address(first, &pool.states, 0).compute(BPF_ADD, first, In(cpu));
+    program.store(BPF_W, (first, state::WIRE_LEN), In(wire_len)).store(BPF_W, (first, state::KEPT), In(KEPT));
+    board.point_to_desk(&mut program, cpu);
+    program.set(LANE, In(first));
 
     find_room(&mut program, pool, alarm, full);
     add_entry(&mut program, full);
