@@ -42,6 +42,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [One clock estimator](one-clock-estimator.md) | Move a clock only where many connections show an effect before its cause, in files and live. |
 | [Current evidence of clocks](current-evidence-of-clocks.md) | Change a correction only when ten clients accuse a clock, and by what has been seen since. Each node doubts round trips by itself. |
 | [ERSPAN](erspan.md) | Order a mirror's frames by its own numbers, and time them by its own clock. |
+| [What agents pass on](what-agents-pass-on.md) | Leave the mirrors' last numbers and all late gaps in the spool directory. |
 | [Live capture](live-capture.md) | Take the watermark from the rings' own state, not from the clock. How far a card's counters can be trusted. |
 | [Dark mirrors](dark-mirrors.md) | A tap is dark if many open connections fall silent at once, and holds its watermark until it knows. |
 | [Darkness that stays](darkness-that-stays.md) | TCP that is cut is owed until it is back. A lost direction is looked for at the other taps. |

@@ -19,6 +19,7 @@ use futures::future::{OptionFuture, join};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use crate::bequest::GapFolder;
 use crate::company::Presence;
 use crate::detour::Detours;
 use crate::history::{History, HistoryEvent};
@@ -199,7 +200,23 @@ impl Agent {
             shared.disk_changed.notify_all();
             result
         });
-        supervisor.finish(result, scribe, keeper, is_resumable)
+        let result = supervisor.finish(result, scribe, keeper, is_resumable);
+        let mut state = shared.state.lock();
+        let (report, is_replaced) = (state.last_report.take(), state.buffer.replaced_from().is_some());
+        drop(state);
+        let (tap, report) = (&shared.name, report.filter(|_| options.spool_bytes > 0));
+        if let Some(gap) = report.and_then(|report| report.wait(tap, is_replaced, stop)) {
+            match GapFolder::of(&options.spool_dir, tap).add(gap) {
+                Ok(()) => tracing::warn!(
+                    tap,
+                    "its capture has dropped frames, which the tap's next agent makes a late gap"
+                ),
+                Err(error) => {
+                    tracing::error!(tap, "its capture has dropped frames, which stay unmarked: {error}")
+                }
+            }
+        }
+        result
     }
 }
 

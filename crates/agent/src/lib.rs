@@ -5,6 +5,7 @@
 //! [`Fleet`] runs any number of taps in one process.
 
 mod agent;
+mod bequest;
 mod busy_mark;
 mod company;
 mod detour;
@@ -12,6 +13,7 @@ mod fleet;
 pub mod history;
 mod hold_note;
 mod keeper;
+mod last_report;
 mod link;
 mod link_log;
 mod mark;

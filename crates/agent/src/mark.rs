@@ -12,6 +12,7 @@ pub struct Mark<T> {
     subject: &'static str,
     /// What was read, or last given to [`write`](Self::write).
     pub value: Option<T>,
+    is_failing: bool,
 }
 
 impl<T: Serialize + DeserializeOwned + PartialEq> Mark<T> {
@@ -26,13 +27,15 @@ impl<T: Serialize + DeserializeOwned + PartialEq> Mark<T> {
                 None
             }
         };
-        Mark { file, subject, value }
+        Mark { file, subject, value, is_failing: false }
     }
 
-    /// Trouble is logged, and never stops the tap.
+    /// Trouble is logged when it begins, and never stops the tap.
     pub fn write(&mut self, value: T) {
         if self.value.as_ref() != Some(&value) {
-            if let Err(error) = self.file.write(&serde_json::to_vec(&value).expect("it has no maps")) {
+            let written = self.file.write(&serde_json::to_vec(&value).expect("it has no maps"));
+            if let (false, Err(error)) = (std::mem::replace(&mut self.is_failing, written.is_err()), written)
+            {
                 tracing::warn!("{error}; the tap's next agent will not know {}", self.subject);
             }
             self.value = Some(value);

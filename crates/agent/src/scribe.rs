@@ -8,6 +8,7 @@ use crosstap_protocol::messages::SpoolState;
 use crosstap_protocol::tap_buffer::{Followed, LeftSources, TapBuffer};
 
 use crate::agent::{Options, ROUND};
+use crate::bequest::Bequest;
 use crate::busy_mark::BusyMark;
 use crate::company::{Company, Presence};
 use crate::hold_note::{HoldFile, HoldNote};
@@ -27,6 +28,8 @@ pub struct Scribe<'a> {
     cluster_mark: Option<Mark<Followed>>,
     /// Likewise.
     clock_mark: Option<Mark<Correction>>,
+    /// Likewise.
+    bequest: Option<Bequest>,
     /// Only a successor with a spool has one, while it holds.
     hold_file: Option<HoldFile>,
 }
@@ -62,6 +65,7 @@ impl<'a> Scribe<'a> {
             busy_mark,
             cluster_mark,
             clock_mark,
+            bequest: has_mark.then(|| Bequest::new(&options.spool_dir, &shared.name, shared.hello)),
             hold_file,
         }
     }
@@ -88,6 +92,10 @@ impl<'a> Scribe<'a> {
             }
             drop(state);
             self.review_hold_note();
+            match &mut self.bequest {
+                Some(bequest) => bequest.review(shared),
+                None => shared.state.lock().bequest.late_gaps.clear(),
+            }
             if let Some(mark) = &mut self.cluster_mark {
                 let followed = shared.state.lock().buffer.followed();
                 followed.into_iter().for_each(|followed| mark.write(followed));
@@ -138,6 +146,7 @@ impl<'a> Scribe<'a> {
             self.write(state.take_pending_writes());
         }
         self.report_failures(state);
+        self.bequest.iter_mut().for_each(|bequest| bequest.finish(state));
         // An agent on another host shows only now, and delivers what it has of the time that is not committed.
         let buffer = &state.buffer;
         let from = buffer.replaced_from().or(buffer.rejection().map(|_| buffer.committed()));

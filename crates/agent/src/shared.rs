@@ -1,8 +1,10 @@
 //! What a tap's threads and links share. Nothing slow is done under its lock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use crosstap_feed::MirrorCounts;
 use crosstap_host::clock::{steady, wall_time};
 use crosstap_protocol::clock::{ClockReading, ClusterClock, Guess};
 use crosstap_protocol::messages::{Hello, Introduction, ToNode, ToTap};
@@ -13,6 +15,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
 use crate::history::{History, HistoryEvent};
+use crate::last_report::LastReport;
 use crate::link::LINK_TIMEOUT;
 use crate::spool::{SpoolKind, SpoolPlace};
 use crate::spool_queue::SpoolQueue;
@@ -55,6 +58,9 @@ pub struct SharedTapState {
     pub closing: bool,
     /// How the source ended, once it has.
     pub source_end: Option<anyhow::Result<()>>,
+    /// What its pipe has yet to tell then.
+    pub last_report: Option<LastReport>,
+    pub bequest: BequestNews,
     /// The buffer has been told that the input has ended.
     pub finished: bool,
     unnamed_tunnels: UnnamedTunnels,
@@ -84,6 +90,20 @@ impl SharedTapState {
             overflow: self.spool_queue.take_overflow(),
         }
     }
+}
+
+/// What the source and the scribe have yet to give each other, from and for other agents.
+#[derive(Default)]
+pub struct BequestNews {
+    pub inherited_counts: Option<MirrorCounts>,
+    pub own_counts: Option<MirrorCounts>,
+    /// The buffer has them already.
+    pub late_gaps: Vec<Range<CaptureTime>>,
+}
+
+/// No batch that any agent has sent by now ends after this time.
+pub fn beyond_all_batches(hello: Hello) -> CaptureTime {
+    wall_time().as_capture() + hello.step + hello.max_skew
 }
 
 /// What the supervisor writes in one round.
@@ -143,6 +163,8 @@ impl SharedTap {
             max_lag: None,
             closing: false,
             source_end: None,
+            last_report: None,
+            bequest: BequestNews::default(),
             finished: false,
             generator_cpu: Duration::ZERO,
             acks: Vec::new(),

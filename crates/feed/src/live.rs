@@ -11,7 +11,7 @@ use crosstap_protocol::tap_buffer::TapBuffer;
 use crosstap_slice::{Batch, Cutter, Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
-use crate::{ClockMap, FeedBuilder, Loss, ParseCounters, ParsedAhead, Round};
+use crate::{ClockMap, FeedBuilder, Loss, MirrorCounts, ParseCounters, ParsedAhead, Round};
 
 /// So many items are written in 10 to 20 ms. A full tap's rings hold 200 ms, and its batch has fifteen times as many.
 const ROUND_ITEMS: usize = 250_000;
@@ -35,6 +35,10 @@ pub struct LiveOutput {
     pub strays: Vec<Batch>,
     /// Totals since the feed began.
     pub counters: ParseCounters,
+    /// Gaps in the time of the tap's earlier agents.
+    pub inherited_gaps: Vec<Range<CaptureTime>>,
+    /// For the tap's next agent, once these batches and gaps are safe. `None` if the last ones still hold.
+    pub mirror_counts: Option<MirrorCounts>,
 }
 
 /// Every few milliseconds, give it the [clocks](Self::handle_clocks), the [orders](Self::handle_orders) and a
@@ -51,6 +55,9 @@ pub struct LiveFeed {
     delivered_at: SteadyTime,
     newest: CaptureTime,
     began: CaptureTime,
+    /// Those of the last agent's that have shown no frame yet. `None` until it has been given them.
+    pub inherited_counts: Option<MirrorCounts>,
+    inherited_gaps: Vec<Range<CaptureTime>>,
     /// Its pipe carried the mirror's traffic until it stopped giving fresh frames. Other frames do not count, since the
     /// next agent of a dark tap waits for that traffic.
     pub is_stuck: bool,
@@ -83,6 +90,8 @@ impl LiveFeed {
             delivered_at: clocks.steady,
             newest: CaptureTime::ZERO,
             began: began.min(clocks.cluster()),
+            inherited_counts: None,
+            inherited_gaps: Vec::new(),
             is_stuck: false,
         };
         // Frames that were captured before it started may have been stamped before the clock stepped.
@@ -213,9 +222,25 @@ impl LiveFeed {
         self.feed.gaps.lose(from..until.min(self.clock.latest()).max(from + MICROSECOND));
     }
 
+    /// The time between the two agents is a gap anyway, or that of an agent on another host.
+    fn settle_counts(&mut self) {
+        let Some(counts) = self.inherited_counts.as_mut().filter(|counts| !counts.last.is_empty()) else {
+            return;
+        };
+        for (first, opens_session) in self.feed.mirror_order.take_first_frames() {
+            let Some(since) = counts.settle(first, opens_session) else { continue };
+            let earlier = since..counts.until.min(first.time);
+            self.inherited_gaps.extend((!earlier.is_empty()).then_some(earlier));
+            self.feed
+                .gaps
+                .lose(since.max(self.began).min(first.time)..first.time.saturating_add(MICROSECOND));
+        }
+    }
+
     /// A large batch takes several calls. Strays come even while no batch does, as after all clocks were set back.
     /// What has been coded of the open batch beyond `room_bytes` is given up.
     pub fn poll_output(&mut self, room_bytes: u64) -> Option<LiveOutput> {
+        self.settle_counts();
         let batches = Vec::from_iter(std::iter::from_fn(|| self.feed.poll_batch_within(ROUND_ITEMS)));
         let new_bytes: usize =
             batches.iter().flat_map(|batch| &batch.slices).map(|slice| slice.bytes.len()).sum();
@@ -229,6 +254,7 @@ impl LiveFeed {
     pub fn close(&mut self) -> LiveOutput {
         let end = self.newest.max(self.clock.watermark());
         self.feed.flush();
+        self.settle_counts();
         let from =
             self.feed.gaps.vouched().max(self.feed.gaps.marked_until()).min(self.feed.cutter.earliest());
         self.feed.gaps.lose(from..end.max(self.feed.cutter.earliest()) + MICROSECOND);
@@ -241,7 +267,10 @@ impl LiveFeed {
     pub fn start_over(&mut self, clocks: ClockReading) -> LiveOutput {
         let (mut output, correction) = (self.close(), self.clock.correction);
         output.strays.append(&mut output.batches);
-        *self = LiveFeed::new(self.settings.clone(), clocks, CaptureTime::MAX);
+        output.mirror_counts = None;
+        let inherited_counts = self.inherited_counts.take();
+        *self =
+            LiveFeed { inherited_counts, ..LiveFeed::new(self.settings.clone(), clocks, CaptureTime::MAX) };
         (self.earlier_counters, self.clock.correction) = (output.counters.clone(), correction);
         output
     }
@@ -253,7 +282,12 @@ impl LiveFeed {
         self.earlier_counters.merge(old.counters());
         let mut counters = self.feed.counters().clone();
         counters.merge(&self.earlier_counters);
-        LiveOutput { batches, strays, counters }
+        let mirror_counts =
+            self.inherited_counts.as_ref().zip(batches.last()).map(|(inherited, last)| {
+                inherited.followed_by(self.feed.mirror_order.last_frames(), last.to)
+            });
+        let inherited_gaps = std::mem::take(&mut self.inherited_gaps);
+        LiveOutput { batches, strays, counters, inherited_gaps, mirror_counts }
     }
 }
 

@@ -13,6 +13,7 @@ use crosstap_packet::{Erspan, MirrorSession, Parsed, prefetch_bytes};
 use crosstap_slice::Slack;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros};
 
+use super::mirror_counts::NumberedFrame;
 use super::switch_clock::{FrameTimes, Leap, SwitchClock};
 
 /// How long a frame waits at least. One that was delayed by more cannot be put back.
@@ -23,10 +24,10 @@ const ROUND: Micros = Micros::from_millis(250);
 const MAX_HELD: usize = 1 << 15;
 /// A switch may count a session's frames once for each line card or direction. A number that is this far from all the
 /// session's counters begins another.
-const MAX_LEAP: u64 = 1 << 16;
+pub(crate) const MAX_LEAP: u64 = 1 << 16;
 const MAX_COUNTERS: usize = 8;
 /// Beyond this many, the sessions that have no frame waiting are forgotten.
-const MAX_SESSIONS: usize = 1024;
+pub(crate) const MAX_SESSIONS: usize = 1024;
 
 /// A frame that waits.
 #[derive(Clone, Copy)]
@@ -183,6 +184,31 @@ impl MirrorOrder {
         self.half_full = now;
         steps
     }
+
+    /// The first frame that has left of each new counter, and whether that is its session's first.
+    pub fn take_first_frames(&mut self) -> Vec<(NumberedFrame, bool)> {
+        let mut frames = Vec::new();
+        for (&session, counters) in &mut self.sessions {
+            for (place, numbers) in
+                counters.iter_mut().filter_map(|counter| counter.numbers.as_mut()).enumerate()
+            {
+                frames.extend(numbers.first.take().map(|first| (numbered(session, first), place == 0)));
+            }
+        }
+        frames
+    }
+
+    /// The last one of each counter.
+    pub fn last_frames(&self) -> impl Iterator<Item = NumberedFrame> {
+        self.sessions.iter().flat_map(|(&session, counters)| {
+            let numbers = counters.iter().filter_map(|counter| counter.numbers);
+            numbers.filter_map(move |numbers| Some(numbered(session, numbers.released?)))
+        })
+    }
+}
+
+fn numbered(session: MirrorSession, (number, time): (i64, CaptureTime)) -> NumberedFrame {
+    NumberedFrame { session, number: number as u32, time }
 }
 
 /// The frames that one counter of a switch has numbered, or frames without numbers.
@@ -205,6 +231,8 @@ struct MirrorNumbers {
     has_moved: bool,
     /// The number and time of the last frame that has left.
     released: Option<(i64, CaptureTime)>,
+    /// Those of the first, until they are taken.
+    first: Option<(i64, CaptureTime)>,
 }
 
 impl MirrorNumbers {
@@ -215,8 +243,12 @@ impl MirrorNumbers {
 
 impl Counter {
     fn new(number: Option<u32>) -> Counter {
-        let numbers =
-            number.map(|number| MirrorNumbers { highest: number.into(), has_moved: false, released: None });
+        let numbers = number.map(|number| MirrorNumbers {
+            highest: number.into(),
+            has_moved: false,
+            released: None,
+            first: None,
+        });
         Counter { numbers, ..Counter::default() }
     }
 
@@ -319,11 +351,12 @@ impl Counter {
     fn release_first(&mut self, each: impl FnOnce(&HeldPacket)) {
         let frame = &mut self.held[0];
         prefetch_later(frame);
-        if let Some(numbers) = &mut self.numbers
-            && let Some((last, last_time)) = numbers.released.replace((frame.number, frame.time))
-            && frame.number > last + 1
-        {
-            frame.lost_since = Some(last_time);
+        if let Some(numbers) = &mut self.numbers {
+            match numbers.released.replace((frame.number, frame.time)) {
+                Some((last, last_time)) if frame.number > last + 1 => frame.lost_since = Some(last_time),
+                Some(_) => {}
+                None => numbers.first = numbers.released,
+            }
         }
         if let Some(packet) = frame.packet.as_mut().filter(|_| frame.is_restamped) {
             packet.row.mark_restamped();

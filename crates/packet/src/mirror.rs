@@ -1,5 +1,7 @@
 //! The headers with which switches and routers send mirrored frames across a network.
 
+use serde::{Deserialize, Serialize};
+
 use crate::ip::{Addresses, Datagram, protocol};
 use crate::layer::{Layer, NextLayer, Rest, be16, be32};
 use crate::tunnel::{ERSPAN_I_OR_II, ERSPAN_III, gre_flag, optional};
@@ -15,8 +17,8 @@ pub struct Erspan {
     pub stamp: Option<(u32, Granularity)>,
 }
 
-/// A mirror's outer addresses and session ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A mirror's outer addresses and session ID. Agents store this on their hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MirrorSession {
     pub(crate) id: u16,
     is_v6: bool,

@@ -12,7 +12,7 @@ use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 use super::Slicing;
 use super::capture_way::{WayReport, is_time_for_xdp};
 use super::crew::Crew;
-use crate::shared::{Delivery, SharedTap};
+use crate::shared::{Delivery, SharedTap, SharedTapState, beyond_all_batches};
 
 /// A rushed round of this many frames gets the crew's help.
 const CREW_FRAMES: usize = 16_384;
@@ -171,7 +171,12 @@ impl LiveTap {
     /// Call it after each round that reaches a time.
     pub fn deliver(&mut self) {
         self.report_darkness();
-        let room_bytes = self.shared.state.lock().buffer.room_bytes();
+        let mut state = self.shared.state.lock();
+        let room_bytes = state.buffer.room_bytes();
+        if let Some(counts) = state.bequest.inherited_counts.take() {
+            self.feed.inherited_counts = Some(counts);
+        }
+        drop(state);
         if let Some(output) = self.feed.poll_output(room_bytes) {
             self.hand_over(output);
             self.report_position();
@@ -183,9 +188,20 @@ impl LiveTap {
         self.hand_over(output);
     }
 
-    fn hand_over(&self, LiveOutput { batches, strays, counters }: LiveOutput) {
+    fn hand_over(&self, output: LiveOutput) {
+        let LiveOutput { batches, strays, counters, inherited_gaps, mirror_counts } = output;
+        let own_gaps = Vec::from_iter(batches.iter().filter_map(|batch| batch.earlier_gap.clone()));
         let capture_drops = self.capture_drops;
         self.shared.deliver(Delivery { batches, strays, counters, capture_drops, end: None });
+        let SharedTapState { buffer, bequest, .. } = &mut *self.shared.state.lock();
+        for gap in &inherited_gaps {
+            buffer.declare_inherited_gap(gap.clone(), beyond_all_batches(self.shared.hello));
+        }
+        // What a successor finds while it holds, its predecessor finds too.
+        if !buffer.is_holding() {
+            bequest.late_gaps.extend(inherited_gaps.into_iter().chain(own_gaps));
+            bequest.own_counts = mirror_counts.or(bequest.own_counts.take());
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::live::LiveTap;
 use super::recording::Capture;
+use crate::last_report::{LastReport, ReportWatch};
 use crate::shared::SharedTap;
 
 const ROUND: Duration = Duration::from_millis(20);
@@ -35,8 +37,12 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
     // It is empty once the feed is closed.
     let slot = Arc::new(Mutex::new(Some(LivePipe { tap, rounds, host })));
     let (reader_slot, notices_slot) = (Arc::clone(&slot), Arc::clone(&slot));
+    let watch = Arc::new(ReportWatch::default());
+    let (reader_watch, notices_watch) = (Arc::clone(&watch), Arc::clone(&watch));
     pipe.listen(Box::new(move |notice| {
-        if let Some(live) = &mut *notices_slot.lock() {
+        let mut slot = notices_slot.lock();
+        notices_watch.handle_notice(&notice, slot.is_none());
+        if let Some(live) = &mut *slot {
             live.handle_notice(notice, wall_time().as_capture());
         }
     }));
@@ -44,6 +50,7 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
         pipe.read(
             |frame, repair, origin| {
                 reader_slot.lock().as_mut().map(|live| live.handle_frame(frame, repair, origin)).is_some()
+                    || reader_watch.is_due()
             },
             |burst| {
                 if let Some(live) = &mut *reader_slot.lock() {
@@ -60,7 +67,7 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
     let ended = reader.is_finished();
     let live = slot.lock().take();
     let obstacle = live.as_ref().and_then(|live| live.tap.search.obstacle());
-    live.into_iter().for_each(LivePipe::close);
+    let unreported = live.map(LivePipe::close).filter(|_| watch.is_due());
     if ended {
         tracing::warn!(
             tap = shared.name,
@@ -70,6 +77,8 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
         if let Some(obstacle) = obstacle {
             anyhow::bail!("no TCP could be read from the pipe: {obstacle}");
         }
+    } else if let Some(span) = unreported {
+        shared.state.lock().last_report = Some(LastReport { reader, watch, span });
     }
     Ok(())
 }
@@ -133,6 +142,7 @@ impl LivePipe {
         match notice {
             Notice::Interface(label) => rounds.handle_interface(label),
             Notice::HostAddress(address) => self.host.add(address),
+            Notice::ReportsAtEnd => {}
             Notice::NewCapture => rounds.handle_new_capture(feed, now),
             Notice::DropsBeforeFrame(frames) => rounds.handle_drops(feed, frames, now),
             Notice::Statistics { interface, frames } => {
@@ -148,8 +158,11 @@ impl LivePipe {
         self.tap.deliver();
     }
 
-    fn close(mut self) {
+    /// Returns the time for which the tool has not said what it dropped.
+    fn close(mut self) -> Range<CaptureTime> {
+        let unreported = self.rounds.unreported_from(&self.tap.feed)..self.tap.feed.clock.latest();
         self.rounds.close(&mut self.tap.feed);
         self.tap.close();
+        unreported
     }
 }

@@ -17,6 +17,8 @@ pub enum Notice {
     HostAddress([u8; 6]),
     /// Another capture begins, so nothing shows that the time since the last frame was captured.
     NewCapture,
+    /// Its tool reports its drops when it ends.
+    ReportsAtEnd,
     /// So many frames were dropped between the next frame and its interface's last.
     DropsBeforeFrame(u64),
     /// An interface has dropped so many frames since its last statistics, which may be none.

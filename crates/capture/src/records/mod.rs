@@ -227,7 +227,8 @@ impl Records {
         } else if snoop::is_header(unread) {
             (CaptureFormat::Snoop(Snoop::new(unread, &mut self.interfaces)?), snoop::FILE_HEADER_LEN)
         } else {
-            Section::new(unread).map(|(section, len)| (CaptureFormat::PcapNg(section), len))?
+            Section::new(unread, &mut self.interfaces)
+                .map(|(section, len)| (CaptureFormat::PcapNg(section), len))?
         };
         if self.headers > 0 {
             self.interfaces.notify(Notice::NewCapture);

@@ -72,7 +72,9 @@ fn block(order: ByteOrder, unread: &[u8]) -> Result<(&[u8], usize), Other> {
 
 impl Section {
     /// Reads a section header, and returns its length too.
-    pub fn new(unread: &[u8]) -> Result<(Section, usize), Other> {
+    pub fn new(unread: &[u8], interfaces: &mut InterfaceTable) -> Result<(Section, usize), Other> {
+        const APPLICATION: u16 = 4;
+
         let header = unread.first_chunk::<16>().ok_or(Other::Incomplete)?;
         let order = match header[8..12] {
             [0x4d, 0x3c, 0x2b, 0x1a] => ByteOrder::Little,
@@ -82,7 +84,12 @@ impl Section {
         if order.u16(header, 12) != 1 {
             return Err(Other::Damaged("the pcapng version is not 1"));
         }
-        Ok((Section { order, interfaces: Vec::new(), names: HashMap::new() }, block(order, unread)?.1))
+        let (block, len) = block(order, unread)?;
+        let mut options = options(order, block.get(24..).unwrap_or_default()).map_while(Result::ok);
+        if options.any(|(code, name)| code == APPLICATION && name.starts_with(b"Dumpcap")) {
+            interfaces.notify(Notice::ReportsAtEnd);
+        }
+        Ok((Section { order, interfaces: Vec::new(), names: HashMap::new() }, len))
     }
 
     #[inline(always)]

@@ -19,6 +19,7 @@ mod generated;
 mod harness;
 mod holding;
 mod lab;
+mod late_losses;
 mod links;
 mod listings;
 mod live;

@@ -208,6 +208,11 @@ impl PipeRounds {
         }
     }
 
+    /// The tool has yet to say whether it has dropped frames since this time.
+    pub fn unreported_from(&self, live: &LiveFeed) -> CaptureTime {
+        live.clock.time_of(self.pace.unreported_from())
+    }
+
     /// No frame will vouch for what has yet to leave.
     pub fn close(&mut self, live: &mut LiveFeed) {
         self.release_merged(live, CaptureTime::MAX);

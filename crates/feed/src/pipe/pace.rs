@@ -120,6 +120,17 @@ impl PipePace {
         PipeProgress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt, stepped_to }
     }
 
+    /// Statistics that come now may report drops from this time on.
+    pub fn unreported_from(&self) -> CaptureTime {
+        self.interfaces
+            .iter()
+            .map(|interface| interface.statistics)
+            .min()
+            .flatten()
+            .unwrap_or(self.began)
+            .max(self.began)
+    }
+
     /// The latest stamp for which every interface has given a fresh frame.
     pub fn fresh(&self) -> CaptureTime {
         self.interfaces.iter().map(|interface| interface.fresh).min().unwrap_or(CaptureTime::ZERO)

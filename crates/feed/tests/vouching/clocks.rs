@@ -1,7 +1,7 @@
 //! What a live feed makes of a switch's clock, and of the cluster's orders for its own.
 
 use crosstap_clocks::{ClockOrder, Correction};
-use crosstap_feed::{LiveFeed, LiveSettings};
+use crosstap_feed::{LiveFeed, LiveSettings, MirrorCounts};
 use crosstap_protocol::clock::{ClockReading, Estimate};
 use crosstap_protocol::messages::{Hello, NodeAddress, ToTap};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
@@ -13,6 +13,8 @@ pub struct LiveAgent {
     pub feed: LiveFeed,
     pub buffer: TapBuffer,
     pub batches: Vec<Batch>,
+    pub inherited_gaps: Vec<Range<CaptureTime>>,
+    pub counts: MirrorCounts,
 }
 
 fn clocks(ms: u64) -> ClockReading {
@@ -29,7 +31,13 @@ impl LiveAgent {
         buffer.handle_connected(0);
         let feed =
             LiveFeed::new(LiveSettings::new(Sharding::new([0; 16], 1), STEP, STEP), clocks(ms), at(ms));
-        LiveAgent { feed, buffer, batches: Vec::new() }
+        LiveAgent {
+            feed,
+            buffer,
+            batches: Vec::new(),
+            inherited_gaps: Vec::new(),
+            counts: MirrorCounts::default(),
+        }
     }
 
     /// A round in which one frame may come, with some delay.
@@ -43,7 +51,10 @@ impl LiveAgent {
         }
         self.feed.handle_round(Round::reaching(at(ms)));
         self.feed.report(&mut self.buffer);
-        for batch in self.feed.poll_output(u64::MAX).into_iter().flat_map(|output| output.batches) {
+        let Some(output) = self.feed.poll_output(u64::MAX) else { return };
+        self.inherited_gaps.extend(output.inherited_gaps);
+        output.mirror_counts.into_iter().for_each(|counts| self.counts = counts);
+        for batch in output.batches {
             self.batches.push(batch.clone());
             self.buffer.push(batch, SteadyTime::ZERO);
         }

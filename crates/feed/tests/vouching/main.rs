@@ -4,6 +4,7 @@
 
 mod batches;
 mod clocks;
+mod counts;
 mod frames;
 mod movable;
 mod records;

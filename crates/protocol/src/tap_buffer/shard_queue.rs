@@ -27,6 +27,8 @@ pub(super) struct ShardQueue {
     inherited_gaps: Spans,
     /// See [`Gaps::earlier`]. Each goes with every part, until one that covers time after its key has been committed.
     earlier_gaps: Vec<(CaptureTime, Range<CaptureTime>)>,
+    /// The same, for those that may lie in the time of earlier agents.
+    pub others_gaps: Vec<(CaptureTime, Range<CaptureTime>)>,
     /// See [`Gaps::lost_directions`]. Each is kept until the shard has committed some time.
     lost_directions: Vec<(CaptureTime, LostDirection)>,
     /// See [`Gaps::unread`].
@@ -171,6 +173,7 @@ impl ShardQueue {
             self.lost_directions.retain(|&(until, _)| committed <= until);
             if !self.refused.contains(committed.saturating_sub(MICROSECOND)) {
                 self.earlier_gaps.retain(|&(told_from, _)| committed <= told_from);
+                self.others_gaps.retain(|&(told_from, _)| committed <= told_from);
             }
         }
         // Any owner is better than none: a cluster that is recovered from an older state counts its versions anew.
@@ -284,7 +287,11 @@ impl ShardQueue {
         // The shard has gone back to before an ack, and those slices are gone.
         gaps.insert(self.sent..self.committed.min(to));
         let mut earlier = Spans::default();
-        let earlier_gaps = self.earlier_gaps.iter().filter(|(_, gap)| gap.start < to && !self.is_paused());
+        let earlier_gaps = self
+            .earlier_gaps
+            .iter()
+            .chain(&self.others_gaps)
+            .filter(|(_, gap)| gap.start < to && !self.is_paused());
         earlier_gaps.for_each(|(_, gap)| earlier.insert(gap.start..gap.end.min(to)));
         let lost_directions = self.lost_directions.iter().map(|(_, lost)| lost);
         let part = Part {

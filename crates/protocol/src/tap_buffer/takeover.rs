@@ -82,6 +82,12 @@ impl TapBuffer {
         self.leave_stored(from);
     }
 
+    /// Declares a gap in the time of the tap's earlier agents. It is repeated until the shards have committed the time
+    /// after `told_until`, which must lie beyond all that has been sent, also by those agents.
+    pub fn declare_inherited_gap(&mut self, gap: std::ops::Range<CaptureTime>, told_until: CaptureTime) {
+        self.queues.iter_mut().for_each(|queue| queue.others_gaps.push((told_until, gap.clone())));
+    }
+
     /// Call it before the batch's slices are queued.
     pub(super) fn note_for_takeover(&mut self, batch: &Batch) {
         let taken = self.clock.taken().taken_at(batch.to);

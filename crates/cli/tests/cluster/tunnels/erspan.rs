@@ -8,6 +8,8 @@ use serde_json::Value;
 
 use super::build::*;
 use crate::harness::{LIMIT, Rig, assert_same_records, capture_now, crosstap, succeed};
+use crate::late_losses::{gap_after, wait_for_gap};
+use crate::live::IDLE_TIMEOUT;
 use crate::live_pipe::LivePipe;
 
 /// A switch's clock: its granularity field, and its reading at a time.
@@ -231,4 +233,24 @@ fn a_cluster_makes_the_same_of_a_mirror_in_files_and_from_a_live_tap() {
     let records = rig.wait_for_export(frames.len() as u64);
     assert_eq!((records.len(), records[0].s2c.reordered, records[0].s2c.bytes), (1, Some(0), 1000));
     assert!(matches!(records[0].handshake_rtt_us, Some(42_000) | None), "{records:?}");
+}
+
+#[test]
+fn frames_that_were_lost_before_a_restart_are_a_gap_once_the_next_one_shows_it() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let frames = &Setting::PLAIN.taps(&Setting::PLAIN.download(1, Micros::ZERO, 2))[0];
+    let frames = TYPE_II.carry(Setting::PLAIN.carrier(), frames, |_| Some(Micros::ZERO));
+    let tap = "tap --name a --read - --live --spool spool --tunnel-ends 192.0.2.0/30";
+    let record = |at: usize| pcap_record(capture_now(), &frames[at].1, frames[at].1.len());
+
+    let (old, mut pipe) = LivePipe::start(&mut rig.command(tap));
+    gap_after(&mut rig, SECOND);
+    pipe.write_all(&record(0)).unwrap();
+    gap_after(&mut rig, 6 * SECOND);
+    drop(pipe);
+    old.succeeds();
+    let (_new, mut pipe) = LivePipe::start(&mut rig.command(tap));
+    let before = gap_after(&mut rig, SECOND);
+    pipe.write_all(&record(3)).unwrap();
+    wait_for_gap(&mut rig, before + 5 * SECOND);
 }

@@ -470,3 +470,18 @@ fn a_gap_that_is_found_late_is_repeated_until_the_shard_has_counted_a_part_with_
     });
     assert_eq!(is_told, [true, false]);
 }
+
+#[test]
+fn a_gap_in_an_earlier_agents_time_outlasts_the_commits_of_that_agents_batches() {
+    let buffer = &mut tap(true);
+    buffer.declare_inherited_gap(at(0)..at(1), at(3));
+    connect(buffer, 0);
+    let is_told = [2, 3, 4].map(|committed_s| {
+        push(buffer, committed_s);
+        buffer.hear(0, ack(1, committed_s, Spans::default()));
+        sent(buffer, 0).iter().any(
+            |message| matches!(message, ToNode::Data(data) if data.parts[0].gaps.earlier.contains(at(0))),
+        )
+    });
+    assert_eq!(is_told, [true, true, false]);
+}
