@@ -224,13 +224,14 @@ impl SharedTap {
 
     fn review_guess(&self, state: &mut SharedTapState) -> ClockReading {
         let now = crosstap_host::clock::now();
-        let clocks = state.clock.read_or_guess(now);
+        let mut clocks = state.clock.read_or_guess(now);
+        let holds = state.guess.as_mut().is_none_or(|guess| guess.holds(&mut clocks, state.clock.is_known()));
         state.buffer.boot_time = BootTime {
             host: crosstap_host::clock::id().host,
             at: clocks.cluster().saturating_sub(now.uptime),
         };
         if let Some(guess) = &mut state.guess
-            && !guess.holds(&clocks)
+            && !holds
         {
             (*guess, state.has_guessed_wrong) = (Guess::new(&clocks, self.max_skew), true);
             state.buffer.start_over();

@@ -182,3 +182,15 @@ fn a_note_with_every_field_has_the_bytes_of_version_1() {
          ffffffffffffffffff01"
     );
 }
+
+/// A batch that has just been pushed holds up to 2 s of frames, and a card's has waited 2.5 s.
+#[test]
+#[should_panic(expected = "frames of 7 s ago are on no disk")]
+fn a_dying_agent_loses_7_s_at_most_although_its_source_holds_batches() {
+    let mut buffer = agent(1, 1, BootTime::default());
+    buffer.source_delay = 5 * SECOND / 2;
+    connect(&mut buffer, 0);
+    push(&mut buffer, 1);
+    let now = SteadyTime::ZERO + buffer.captured().since_zero() + 5 * SECOND - buffer.source_delay;
+    assert!(buffer.poll_write_job(true, now).is_some(), "frames of 7 s ago are on no disk");
+}
