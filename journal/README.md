@@ -129,6 +129,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Giving up on a tap](giving-up-on-a-tap.md) | The leader gives up, when most nodes agree that the tap is `max-lag` behind or its agent is dead. |
 | [One origin for a deadline](one-origin.md) | The late count goes by when the tap sealed the batch. |
 | [Counting late](counting-late.md) | Go on without a tap that has lost 5 s, and count its packets when they come. |
+| [Booking owed time](booking-owed-time.md) | Shards book as if all were whole, and tell readers which minutes to doubt until the packets have come. |
 | [Taps that come and go](taps-that-come-and-go.md) | Each shard leaves a gap where it starts or stops counting a tap. |
 | [Control plane](control-plane.md) | Raft's timers and links for a new leader in about 1.5 s, and a log in one file. |
 | [Boot rule](boot-rule.md) | Every restarted voter is suspect until the others tell it what it may have forgotten. |

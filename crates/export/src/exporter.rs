@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LateGap, LinkBooking, Record, RecordBatch, TrackerOutput};
+use crosstap_record::{Bare, Booking, DebtNews, LateGap, LinkBooking, Record, RecordBatch, TrackerOutput};
 use crosstap_timing::CaptureTime;
 
 use crate::batches::{BareBatches, Common, Taker};
@@ -161,6 +161,10 @@ impl TrackerOutput for Exporter {
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.writer.summariser.book_links(booking, &self.writer.labels);
+    }
+
+    fn note_debt(&mut self, tap: TapId, news: DebtNews) {
+        self.writer.gaps.note_debt(tap, news);
     }
 }
 

@@ -3,7 +3,7 @@
 use crosstap_packet::TapId;
 use crosstap_timing::CaptureTime;
 
-use crate::{Bare, Booking, Ending, LinkBooking, PartialReasons, Record, Taps};
+use crate::{Bare, Booking, DebtNews, Ending, LinkBooking, PartialReasons, Record, Taps};
 
 /// A full batch has so many rows of one form. They are still in the cache when they are written.
 const WIDE_ROWS: usize = 16;
@@ -147,6 +147,7 @@ pub trait TrackerOutput {
     fn write(&mut self, batch: &RecordBatch);
     fn book(&mut self, _: &Booking) {}
     fn book_links(&mut self, _: &LinkBooking) {}
+    fn note_debt(&mut self, _: TapId, _: DebtNews) {}
 }
 
 impl<F: FnMut(&Record)> TrackerOutput for F {
@@ -175,5 +176,10 @@ impl<A: TrackerOutput, B: TrackerOutput> TrackerOutput for (&mut A, &mut B) {
     fn book_links(&mut self, booking: &LinkBooking) {
         self.0.book_links(booking);
         self.1.book_links(booking);
+    }
+
+    fn note_debt(&mut self, tap: TapId, news: DebtNews) {
+        self.0.note_debt(tap, news.clone());
+        self.1.note_debt(tap, news);
     }
 }

@@ -1,6 +1,7 @@
 //! What a connection adds to the summaries of one minute.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
@@ -230,12 +231,15 @@ impl Traffic {
     pub const PACKETS: usize = 0;
     pub const BYTES: usize = 1;
     pub const RETRANSMISSIONS: usize = 2;
+    pub const GAPS: usize = 5;
     pub const GAP_BYTES: usize = 6;
     pub const LOST_BEFORE_TAP: usize = 7;
     pub const LOST_BETWEEN_TAPS: usize = 8;
     pub const LOST_AFTER_TAP: usize = 9;
     pub const HANDSHAKE_PACKETS: usize = 10;
     pub const HANDSHAKE_RETRIES: usize = 11;
+    /// The counts that a further tap's packets can show to be too high: from the spurious retransmissions to the loss.
+    pub const JUDGED: Range<usize> = 3..Traffic::LOST_AFTER_TAP + 1;
     /// Why bytes that a tap had seen were sent again: lost between taps, lost after them, or not at all.
     pub const CAUSES: [usize; 3] = [Traffic::LOST_BETWEEN_TAPS, Traffic::LOST_AFTER_TAP, 3];
 
@@ -289,6 +293,12 @@ impl Traffic {
     #[inline]
     pub fn packets(&self) -> i64 {
         self.counts[Traffic::PACKETS]
+    }
+
+    /// Whether a column's count is not null.
+    #[inline]
+    pub fn knows(&self, column: usize) -> bool {
+        self.known >> column & 1 == 1
     }
 
     /// Notes the segments that its bytes need beyond its packets.

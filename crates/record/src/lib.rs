@@ -3,6 +3,7 @@
 mod bare;
 mod batch;
 mod booking;
+mod debt;
 mod inferred;
 mod late_gap;
 mod nat;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 pub use bare::{Bare, BareShape, BareSide};
 pub use batch::{Closing, RecordBatch, TrackerOutput};
 pub use booking::{Booking, Opening, RttTerms, Sides, Standing, Traffic};
+pub use debt::DebtNews;
 pub use inferred::{Inferred, TakenBack};
 pub use late_gap::LateGap;
 pub use nat::{NAT64_LENGTHS, Nat, embedded_ipv4, embedded_octets};
@@ -80,6 +82,37 @@ pub struct NatLeg {
 }
 
 impl Record {
+    /// An established connection of which only the client and the server, each direction's taps and one time are known.
+    pub fn blank([client, server]: [SocketAddr; 2], taps: [Taps; 2], time: CaptureTime) -> Record {
+        let [c2s, s2c] = taps.map(|taps| Direction { taps, ..Direction::default() });
+        Record {
+            client,
+            server,
+            roles_guessed: true,
+            client_isn: None,
+            first_seen: time,
+            last_seen: time,
+            handshake: Handshake::Midstream,
+            ending: Ending::Idle,
+            path: Path::of(&c2s.taps, &s2c.taps, true),
+            partial_reasons: PartialReasons::default(),
+            missing_taps: Taps::new(),
+            handshake_rtt_us: None,
+            rtt_min_us: None,
+            rtt_mean_us: None,
+            rtt_max_us: None,
+            rtt_samples: 0,
+            client_rtt_us: None,
+            server_rtt_us: None,
+            rtt_mixes_clocks: None,
+            rtt_taps: None,
+            c2s,
+            s2c,
+            resumed_from: None,
+            nat: None,
+        }
+    }
+
     /// In what way the record is partial, or `None` if it is whole.
     #[inline]
     pub fn partial_scope(&self) -> Option<PartialScope> {

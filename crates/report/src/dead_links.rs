@@ -107,8 +107,8 @@ impl DeadLinkFinder {
                 watch.add_second(now, link, !self.unsettled.contains(&now));
             }
             if link.stopped_seconds != 0 {
-                let missing =
-                    summary.tables.absences.rows().iter().filter(|(_, own)| own.missing_seconds != 0);
+                let absences = summary.tables.absences.rows().iter();
+                let missing = absences.filter(|(_, own)| own.missing_seconds | own.behind_seconds != 0);
                 watch.missing_taps.extend(missing.map(|&((tap, _), _)| name(tap)));
             }
         }
@@ -189,7 +189,7 @@ struct Watch {
     recent: VecDeque<(CaptureTime, Stops)>,
     /// Whether any has been seen.
     has_stops: bool,
-    /// The taps that had a gap in a minute in which it stopped packets.
+    /// The taps that had a gap, or were behind, in a minute in which it stopped packets.
     missing_taps: BTreeSet<String>,
     silence: LinkSilence,
 }

@@ -77,6 +77,7 @@ impl Amendments {
         };
         let mut summary = read_minute(sink, minute, wanted).await?;
         summary.revise(&self.revisions, &minutes);
+        summary.apply_debts();
         summary.apply_late_gaps(minute, self.late.of(minute));
         Ok(summary)
     }

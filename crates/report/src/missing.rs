@@ -21,12 +21,14 @@ const SPELLS_NOTED: usize = 3;
 /// Why a tap is named for a spell of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum AbsenceKind {
-    /// The tap's feed had a gap in each of these seconds.
+    /// The tap's feed had a gap in each of these seconds, or it may still owe their packets.
     Gap,
     /// The tap made records of these minutes partial in version 1, which did not note when a gap was.
     Untimed,
     /// The tap was retired in each of these minutes.
     Retired,
+    /// The cluster went through these seconds without the tap, and has counted its packets late.
+    Behind,
 }
 
 type AbsenceSpell = (AbsenceKind, Range<CaptureTime>);
@@ -42,6 +44,8 @@ pub struct MissingTaps {
     sampled: CaptureTime,
     /// The leader has stated that the sink has all gaps before this time.
     pub written_before: CaptureTime,
+    /// Some of the gaps are time that a tap may yet deliver.
+    has_debt: bool,
 }
 
 #[derive(Default)]
@@ -92,9 +96,15 @@ impl MissingTaps {
     pub fn add_own_minute(&mut self, minute: u64, summary: &Summary) {
         let start = minute_start(minute);
         for &((tap, _), absence) in summary.tables.absences.rows() {
-            for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {
-                self.extend(summary, tap, AbsenceKind::Gap, start + second * SECOND, SECOND);
+            let lacking = absence.lacking_seconds();
+            let kinds =
+                [(AbsenceKind::Gap, lacking), (AbsenceKind::Behind, absence.behind_seconds & !lacking)];
+            for (kind, seconds) in kinds {
+                for second in (0..60).filter(|second| seconds >> second & 1 == 1) {
+                    self.extend(summary, tap, kind, start + second * SECOND, SECOND);
+                }
             }
+            self.has_debt |= lacking != absence.missing_seconds;
             if absence.has_untimed_gap {
                 self.extend(summary, tap, AbsenceKind::Untimed, start, MINUTE);
             }
@@ -133,8 +143,8 @@ impl MissingTaps {
         for (name, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.open_start(end) == Some(end)) {
             let absence =
                 summary.names.find(name).and_then(|tap| summary.tables.absences.get((tap, NO_NAME)));
-            let Absence { missing_seconds, earlier_minutes, .. } = absence.copied().unwrap_or_default();
-            let last_seconds = u64::from((missing_seconds << (u64::BITS - 60)).leading_ones());
+            let absence @ Absence { earlier_minutes, .. } = absence.copied().unwrap_or_default();
+            let last_seconds = u64::from((absence.lacking_seconds() << (u64::BITS - 60)).leading_ones());
             tap.is_traced = last_seconds < 60;
             let start = if tap.is_traced {
                 end - last_seconds * SECOND
@@ -149,7 +159,9 @@ impl MissingTaps {
     fn may_be_older(&self, tap: &str, (cause, spell): &AbsenceSpell) -> bool {
         match cause {
             AbsenceKind::Gap => self.taps[tap].open_start(self.range.start) == Some(spell.start),
-            AbsenceKind::Untimed | AbsenceKind::Retired => spell.start == self.range.start,
+            AbsenceKind::Untimed | AbsenceKind::Retired | AbsenceKind::Behind => {
+                spell.start == self.range.start
+            }
         }
     }
 
@@ -191,12 +203,12 @@ impl MissingTaps {
 
     /// The name and site of each tap that was missing.
     pub fn names_and_sites(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
-        let missing =
-            self.taps.iter().filter(|(_, tap)| tap.spells.keys().any(|&cause| cause != AbsenceKind::Retired));
+        let is_lacking = |cause: &AbsenceKind| matches!(cause, AbsenceKind::Gap | AbsenceKind::Untimed);
+        let missing = self.taps.iter().filter(move |(_, tap)| tap.spells.keys().any(is_lacking));
         missing.map(|(name, tap)| (name.as_str(), tap.site.as_deref()))
     }
 
-    /// For how long each tap was missing or retired within `times`.
+    /// For how long each tap was missing, behind or retired within `times`.
     pub fn time_away(&self, times: Range<CaptureTime>) -> BTreeMap<String, Micros> {
         let away = |tap: MissingTap| tap.spells.values().flatten().map(|spell| spell.end - spell.start).sum();
         self.part(times).taps.into_iter().map(|(name, tap)| (name, away(tap))).collect()
@@ -258,9 +270,10 @@ impl MissingTaps {
         row("", None, false, false, (AbsenceKind::Gap, Range::default()))
     }
 
-    /// Sentences on the missing taps, and then on the retired ones if `with_retired`. Taps with the same times share one.
+    /// Sentences on the missing taps, those that were behind, and then on the retired ones if `with_retired`. Taps with the same times share one.
     pub fn notes(&self, with_retired: bool) -> Vec<String> {
         let mut taps = self.spells(&[AbsenceKind::Gap, AbsenceKind::Untimed]);
+        taps.extend(self.spells(&[AbsenceKind::Behind]));
         taps.extend(self.spells(if with_retired { &[AbsenceKind::Retired] } else { &[] }));
         let when = |(name, spells): &(&str, Vec<AbsenceSpell>)| {
             let phrase = |spell @ (cause, times): &AbsenceSpell| {
@@ -270,6 +283,7 @@ impl MissingTaps {
                     (AbsenceKind::Gap, true) => format!("missing since {from} and not back by {to}"),
                     (AbsenceKind::Gap, false) => format!("missing from {from} to {to}"),
                     (AbsenceKind::Untimed, _) => format!("missing at some time around {from} to {to}"),
+                    (AbsenceKind::Behind, _) => format!("behind from {from} to {to}"),
                     (AbsenceKind::Retired, true) => format!("retired since {from}"),
                     (AbsenceKind::Retired, false) => format!("retired from {from} to {to}"),
                 }
@@ -294,9 +308,15 @@ impl MissingTaps {
             [name] => format!("Tap {name} was {times}."),
             _ => format!("Taps {} were {times}.", listed(names)),
         }));
-        if taps.len() > TAPS_NAMED {
-            notes.push(format!("`crosstap report gaps` lists {} more.", taps.len() - TAPS_NAMED));
-        }
+        let is_behind = |(_, spells): &&(_, Vec<AbsenceSpell>)| spells[0].0 == AbsenceKind::Behind;
+        let (behind, away): (Vec<_>, Vec<_>) = taps.iter().skip(TAPS_NAMED).partition(is_behind);
+        notes
+            .extend((!away.is_empty()).then(|| format!("`crosstap report gaps` lists {} more.", away.len())));
+        notes.extend((!behind.is_empty()).then(|| format!("{} more were behind.", behind.len())));
+        notes.extend(self.has_debt.then(|| {
+            "A tap that is behind counts as missing until its packets have come and have been booked."
+                .to_owned()
+        }));
         notes
     }
 }

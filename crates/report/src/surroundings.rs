@@ -36,7 +36,8 @@ pub async fn look_back(
     finder: &mut DeadLinkFinder,
 ) -> Result<(), SinkError> {
     let wanted = Wanted { links: true, ..SMALLEST };
-    let add = |(minute, summary): (u64, Summary)| {
+    let add = |(minute, mut summary): (u64, Summary)| {
+        summary.apply_debts();
         finder.add(minute, &summary);
         std::future::ready(Ok(()))
     };

@@ -231,7 +231,7 @@ impl<'a> View<'a> {
     /// The rows of the report on taps. Taps that saw nothing have one too, if their health or their gaps were noted.
     pub fn tap_rows(self, feeds: &FeedHealth) -> Vec<Cells> {
         let tables = &self.summary.tables;
-        let missing = tables.absences.rows().iter().filter(|(_, absence)| absence.missing_seconds != 0);
+        let missing = tables.absences.rows().iter().filter(|(_, absence)| absence.lacking_seconds() != 0);
         let noted = feeds
             .sampled()
             .filter_map(|tap| self.summary.names.find(tap))

@@ -186,7 +186,6 @@ fn the_rarest_seed_marks_no_record_without_need() {
 }
 
 #[test]
-#[should_panic(expected = "lost_between_taps")]
 fn a_minutes_loss_is_booked_rightly_after_a_very_late_tap() {
     check([843_033].into_iter());
 }

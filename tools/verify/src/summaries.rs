@@ -115,8 +115,9 @@ impl Summaries {
     /// Where any row of a minute differs. The table of servers is left out, since it is approximate.
     ///
     /// A minute near one of the waits, or one in which a connection with late packets runs, has only its totals compared.
-    /// Each connection must be counted in it all the same. The `records` that admit to be hurt by a late tap may raise the other
-    /// totals by as much as they hold, and lower them by what their keys hold in the reference. Of the rest, a two-way connection may be
+    /// Each connection must be counted in it all the same. The `records` that admit to be hurt by a late tap may raise the
+    /// other totals by as much as they hold, but no gap that reports use, and no link's loss. They may lower each total by
+    /// what their keys hold in the reference. Of the rest, a two-way connection may be
     /// counted before all its taps have seen it. So two connections, and one in 5,000, may change places between `symmetric`
     /// and `asymmetric`.
     pub fn differences(
@@ -161,19 +162,17 @@ impl Summaries {
         let mut differences = Vec::from_iter(
             differ.map(|key| format!("{key} is {:?}, not {:?}", own.get(key), wanted.get(key))),
         );
-        let mut earlier = Aggregate::default();
         for minute in BTreeSet::from_iter(self.minutes.keys().chain(reference.minutes.keys()).copied()) {
             let totals = [self, reference]
                 .map(|one| one.minutes.get(&minute).map(|own| total(&own.summary)).unwrap_or_default());
             let time = layout::minutes_text(minute..minute + 1);
             let found = differences_in_totals(
-                (&totals, &earlier),
+                &totals,
                 hurt_in(minute),
                 left_out.iter().filter(|pieces| layout::minute_of(pieces[0].first_seen) == minute).count()
                     as i64,
                 surplus.get(&minute).copied().unwrap_or(0),
             );
-            earlier.merge(&totals[0]);
             differences.extend(found.into_iter().map(|difference| format!("{time} has {difference}")));
         }
         let [own, wanted] = [self, reference].map(|one| {
@@ -181,9 +180,8 @@ impl Summaries {
             links.map(|(_, link)| link.lost.0).sum::<i64>()
         });
         // The links lack what is left out.
-        let [more, fewer] = [held_by(hurt[0].iter()), held_by(hurt[1].iter().chain(&left_out))]
-            .map(|held| held[Traffic::LOST_BETWEEN_TAPS]);
-        if !(-fewer..=more).contains(&(own - wanted)) {
+        let fewer = held_by(hurt[1].iter().chain(&left_out))[Traffic::LOST_BETWEEN_TAPS];
+        if !(-fewer..=0).contains(&(own - wanted)) {
             differences.push(format!("links have lost {own}, not {wanted}"));
         }
         differences
@@ -353,7 +351,7 @@ impl Summaries {
 /// How one minute's totals differ by more than the hurt connections explain, as they were `found` and as they are `right`.
 /// Of those, so many more have begun in it.
 fn differences_in_totals(
-    ([own, wanted], earlier): (&[Aggregate; 2], &Aggregate),
+    [own, wanted]: &[Aggregate; 2],
     [found, right]: [Vec<&Vec<&Record>>; 2],
     left_out: i64,
     surplus: i64,
@@ -362,10 +360,17 @@ fn differences_in_totals(
     let [more, fewer] = [&found, &right].map(|all| held_by(all.iter().copied()));
     let slacks = Traffic::COLUMNS.into_iter().enumerate().map(|(at, column)| (column, -fewer[at]..=more[at]));
     for (column, slack) in slacks.chain([("connections", surplus..=surplus)]) {
-        let [own, wanted] =
-            [sum_of(own, column) + taken_back([earlier, own], column, &found), sum_of(wanted, column)];
-        differences
-            .extend((!slack.contains(&(own - wanted))).then(|| format!("{own} {column}, not {wanted}")));
+        let (all, wanted) = (sum_of(own, column), sum_of(wanted, column));
+        let (own, is_right) = if Traffic::COLUMNS[Traffic::JUDGED].contains(&column) {
+            // No report shows what is left out of these, and a later minute may take that back.
+            let used = own.traffic.signed_sum(column).map_or(0, |sum| sum.0);
+            let is_gap = [Traffic::GAPS, Traffic::GAP_BYTES].iter().any(|&at| Traffic::COLUMNS[at] == column);
+            let is_low_enough = used <= wanted || (!is_gap && used.max(all) - wanted <= *slack.end());
+            (used, is_low_enough && used.max(all) - wanted >= *slack.start())
+        } else {
+            (all, slack.contains(&(all - wanted)))
+        };
+        differences.extend((!is_right).then(|| format!("{own} {column}, not {wanted}")));
     }
     let most_swapped = 2 + sum_of(wanted, "connections") / 5000;
     let [symmetric, asymmetric] = [Path::Symmetric, Path::Asymmetric].map(|path| path as usize);
@@ -382,27 +387,12 @@ fn differences_in_totals(
     differences
 }
 
-/// How much of `column` a minute has taken back from what earlier ones left out, because a `hurt` connection has since given up
-/// its loss counts. No record holds that, and the counts that reports use never did.
-fn taken_back([earlier, minute]: [&Aggregate; 2], column: &str, hurt: &[&Vec<&Record>]) -> i64 {
-    let Some(at) = Traffic::COLUMNS.iter().position(|&name| name == column) else { return 0 };
-    let pieces = hurt.iter().copied().flatten().filter(|piece| is_hurt(piece));
-    let given_up = pieces.flat_map(|piece| Traffic::of(piece)).filter(|own| own.known & 1 << at == 0);
-    let left_out = |all: &Aggregate| all.left_out_traffic.signed_sum(column).map_or(0, |sum| sum.0);
-    (-left_out(minute)).min(left_out(earlier)).max(0).min(given_up.map(|own| own.unjudged_packets).sum())
-}
-
 /// The most that these connections can have added to each of the traffic's columns.
 fn held_by<'a>(connections: impl Iterator<Item = &'a Vec<&'a Record>>) -> [i64; Traffic::COLUMNS.len()] {
     let mut all = Traffic::default();
     connections.flatten().flat_map(|piece| Traffic::of(piece)).for_each(|traffic| all.add(&traffic));
     // A handshake's tries become ordinary traffic once it has succeeded.
     all.counts[Traffic::RETRANSMISSIONS] += all.counts[Traffic::HANDSHAKE_RETRIES];
-    // A later booking can take a gap back, so that no record has it.
-    for (gaps, of) in [("gaps", Traffic::PACKETS), ("gap_bytes", Traffic::BYTES)] {
-        let column = Traffic::COLUMNS.iter().position(|&name| name == gaps).expect("it is a column");
-        all.counts[column] += all.counts[of];
-    }
     all.counts
 }
 

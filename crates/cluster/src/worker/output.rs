@@ -7,7 +7,7 @@ use crosstap_conntrack::Schedule;
 use crosstap_export::summary::PausedShard;
 use crosstap_export::{ExportChunk, Exporter, Labels};
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LateGap, LinkBooking, PartialScope, RecordBatch};
+use crosstap_record::{Booking, DebtNews, LateGap, LinkBooking, PartialScope, RecordBatch};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::WorkCounters;
@@ -101,6 +101,10 @@ impl crosstap_conntrack::TrackerOutput for ThreadOutput {
         } else {
             self.exporter.book(booking)
         }
+    }
+
+    fn note_debt(&mut self, tap: TapId, news: DebtNews) {
+        self.exporter.note_debt(tap, news);
     }
 
     fn book_links(&mut self, booking: &LinkBooking) {

@@ -1,7 +1,7 @@
 //! A *baseline* is a connection's counts as they stood at its last booking. The next booking adds only the difference.
 
 use crosstap_record::{Handshake, HandshakeOutcome, Path, Record, Taps, Traffic};
-use crosstap_timing::Micros;
+use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::set_bits;
@@ -32,6 +32,11 @@ impl Baseline {
         }
     }
 
+    /// The time of the last packet that was booked.
+    pub fn booked(&self, record: &Record) -> CaptureTime {
+        record.first_seen.saturating_add(self.age)
+    }
+
     pub fn is_turned(&self, record: &Record) -> bool {
         self.client_is_lower != (record.client < record.server)
     }
@@ -55,6 +60,9 @@ impl Baseline {
         if unjudged != [0, 0] {
             numbers[2] |= HAS_UNJUDGED;
             numbers[UNJUDGED..][..2].copy_from_slice(&unjudged);
+        }
+        for (traffic, flag) in self.traffic.iter().zip(LACKS_GAPS) {
+            numbers[2] |= if traffic.knows(Traffic::GAP_BYTES) { 0 } else { flag };
         }
         for (column, pair) in numbers[RTTS..].as_chunks_mut().0.iter_mut().enumerate() {
             *pair = [0, 1].map(|direction| self.traffic[direction].counts[column].cast_unsigned());
@@ -106,6 +114,7 @@ impl Baseline {
             } else {
                 0
             },
+            known: u16::from(numbers[2] & LACKS_GAPS[direction] == 0) << Traffic::GAP_BYTES,
             ..Traffic::default()
         };
         rest.is_empty().then(|| Baseline {
@@ -124,6 +133,8 @@ const RTTS: usize = 7;
 /// Two of those four hold the directions' unjudged packets, if [`HAS_UNJUDGED`] is set beside `has_rtt`.
 const UNJUDGED: usize = 3;
 const HAS_UNJUDGED: u64 = 2;
+/// Beside it, by direction, that the gaps are null. It is all that is kept of which counts are known.
+const LACKS_GAPS: [u64; 2] = [4, 8];
 const NUMBERS: usize = RTTS + 2 * Traffic::COLUMNS.len();
 const _: () = assert!(NUMBERS <= u32::BITS as usize && Path::ALL.len() <= 4);
 

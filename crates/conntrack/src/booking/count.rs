@@ -81,13 +81,14 @@ fn may_be_two_way(record: &Record) -> bool {
 }
 
 /// Replaces a connection's count, if `record` shows more. `counted` is the entry's state, and `whole` the scope of
-/// its record.
+/// its record. It `is_late` if late packets have come since it was last booked.
 #[inline(never)]
 pub(super) fn follow(
     conn: &impl Tracked,
     record: &Record,
     (counted, baseline): (Counted, Option<&Baseline>),
     (whole, one_sided): (Option<PartialScope>, &[TapId]),
+    is_late: bool,
     out: &mut dyn TrackerOutput,
 ) -> Counted {
     let earlier = conn.connection().and_then(Connection::count);
@@ -96,6 +97,10 @@ pub(super) fn follow(
         return Counted::Finally;
     };
     let (mut standing, time) = (restated(stood, [old, &new], record, whole), began(record));
+    if is_late && *old != new {
+        // It was counted too soon. Out of turn, its packets do not show in what order it passes its taps.
+        standing = Standing::of(Some(PartialScope::OwnTaps));
+    }
     standing.is_unsure |= is_half_seen(&new, one_sided) && standing.scope != Some(PartialScope::OwnTaps);
     let (scope, has_succeeded) = (standing.scope, old.handshake.is_attempt() && !new.handshake.is_attempt());
     for tries in earlier.filter(|_| has_succeeded).iter().flat_map(|earlier| &earlier.tries) {
@@ -131,6 +136,7 @@ fn standing_count<'a>(
     let earlier = conn.connection().and_then(Connection::count);
     let Counted::As(standing) = counted else { return earlier.map(|own| (&own.outcome, own.standing)) };
     // Earlier releases kept a later piece's scope only with the pieces before it.
+    let earlier = earlier.filter(|_| standing.scope != Some(PartialScope::OwnTaps));
     let scope = earlier.map_or(standing.scope, |earlier| earlier.standing.scope);
     Some((baseline?.outcome.as_ref()?, Standing { scope, ..standing }))
 }

@@ -10,7 +10,7 @@ const _: () = relation!(MINUTE % BOOKING_PERIOD == 0, "or a period straddles two
 
 /// A connection's count may wait this long after its first packet, in case it closes and books then.
 /// So a lone SYN is booked only once, also with its copies at other taps, and about as soon as its record is out.
-const LONGEST_WAIT: Micros = DEFAULT_IDLE_TIMEOUT.plus(Micros::from_millis(100));
+pub(super) const LONGEST_WAIT: Micros = DEFAULT_IDLE_TIMEOUT.plus(Micros::from_millis(100));
 
 /// The latest line up to `time`.
 #[inline]

@@ -34,6 +34,7 @@ impl BookedLinks {
         let client = if record.client < record.server { Side::Low } else { Side::High };
         let is_left_out = period.scope == Some(PartialScope::OwnTaps);
         let had_gap = &|tap, since| marks.has_gap(tap, record, since..now);
+        let is_behind = &|tap, since| marks.is_behind(tap, record, since..now);
         let direction = |sender, own: &Direction, traffic: &Traffic| {
             let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
             let counts_loss = own.lost_between_taps.is_some();
@@ -45,6 +46,7 @@ impl BookedLinks {
                 new_loss,
                 is_left_out,
                 had_gap,
+                is_behind,
                 open_after: line,
                 now,
             }

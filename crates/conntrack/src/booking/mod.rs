@@ -12,8 +12,10 @@
 
 mod baseline;
 mod count;
+pub(crate) mod doubts;
 pub(crate) mod lines;
 mod links;
+pub(crate) mod provisional;
 mod traffic;
 
 use crosstap_record::{Booking, PartialScope, Path, Record, Standing, TrackerOutput};
@@ -21,8 +23,9 @@ use crosstap_tcp::{Connection, Rules};
 use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
 pub(crate) use self::baseline::Baseline;
-use self::lines::{line, next_line};
+use self::lines::{LONGEST_WAIT, line, next_line};
 use self::links::BookedLinks;
+use self::provisional::{Books, ProvisionalLoss};
 use crate::event::Closed;
 use crate::marks::FeedMarks;
 use crate::marks::exposure::exposure;
@@ -33,6 +36,8 @@ use crate::table::entry::{Counted, Entry, Full, Tracked};
 /// What a gap hid shows when it is acknowledged or retransmitted: a round trip later, and at most this much more
 /// (RFC 6298, section 2.4).
 const SHOWS_WITHIN: Micros = SECOND;
+
+const LEFT_OUT: Option<PartialScope> = Some(PartialScope::OwnTaps);
 
 impl<const N: usize, S: Tracked> Entry<N, S> {
     /// The baseline of an entry that is booked up to date.
@@ -76,17 +81,18 @@ pub(crate) struct Bookkeeper<'a> {
     baselines: &'a mut Arena,
     marks: &'a mut FeedMarks,
     time: &'a Timeline,
-    out: &'a mut dyn TrackerOutput,
+    out: Books<'a>,
 }
 
 impl<'a> Bookkeeper<'a> {
     #[inline]
     pub fn new(
-        baselines: &'a mut Arena,
+        (baselines, ledger): (&'a mut Arena, &'a mut ProvisionalLoss),
         marks: &'a mut FeedMarks,
         time: &'a Timeline,
         out: &'a mut dyn TrackerOutput,
     ) -> Self {
+        let out = Books { out, ledger, owed_from: marks.owed.start() };
         Bookkeeper { baselines, marks, time, out }
     }
 
@@ -179,7 +185,7 @@ impl<'a> Bookkeeper<'a> {
                     &mut period,
                     [CaptureTime::MAX, closed_at],
                     (self.time.rules(), self.marks),
-                    self.out,
+                    &mut self.out,
                 );
             }
             // Its count can change only by a gap, or because a side that has been silent can speak no more.
@@ -192,7 +198,8 @@ impl<'a> Bookkeeper<'a> {
                         record,
                         (counted, baseline.as_ref()),
                         (whole, one_sided),
-                        self.out,
+                        false,
+                        &mut self.out,
                     )
                 }
                 _ => counted,
@@ -222,16 +229,20 @@ impl<'a> Bookkeeper<'a> {
         let mut booking = match baseline.zip(taps.as_ref()) {
             None => traffic::all(conn, record, whole),
             Some((baseline, taps)) => {
-                let scope = whole.and_then(|_| self.period_scope(conn, record, baseline, now));
+                let scope = whole.and_then(|_| self.scope_since(conn, record, baseline.booked(record), now));
                 traffic::since(conn, record, baseline, taps, scope)
             }
         };
+        if let Some(baseline) = baseline.filter(|_| whole == LEFT_OUT && booking.scope != LEFT_OUT) {
+            self.leave_out_corrections(conn, baseline, &mut booking, now);
+        }
         if self.marks.clock_moves.spoil_round_trips(record, now) {
             booking.rtt = Default::default();
         }
         if let Some(baseline) = baseline.filter(|_| entry.reasons.counted() == Counted::No) {
-            count::move_early_retries(&booking, record, baseline, self.out);
+            count::move_early_retries(&booking, record, baseline, &mut self.out);
         }
+        let is_late = whole.is_some() && self.marks.had_late_packets(record, self::line(record.last_seen));
         let one_sided =
             if whole.is_some() { self.marks.one_sided(self.whole_since(conn, record)..now) } else { &[] };
         let counted = match entry.reasons.counted() {
@@ -243,10 +254,12 @@ impl<'a> Bookkeeper<'a> {
                     record,
                     (whole, one_sided),
                     baseline.is_none().then_some(&mut booking),
-                    self.out,
+                    &mut self.out,
                 ),
             },
-            counted => count::follow(conn, record, (counted, baseline), (whole, one_sided), self.out),
+            counted => {
+                count::follow(conn, record, (counted, baseline), (whole, one_sided), is_late, &mut self.out)
+            }
         };
         if let Some(connection) = conn.connection().filter(|connection| connection.has_links()) {
             links.book(
@@ -255,7 +268,7 @@ impl<'a> Bookkeeper<'a> {
                 &mut booking,
                 [line, now],
                 (self.time.rules(), self.marks),
-                self.out,
+                &mut self.out,
             );
         }
         let is_followed = |_: &CaptureTime| conn.connection().and_then(Connection::attempt).is_some();
@@ -287,18 +300,36 @@ impl<'a> Bookkeeper<'a> {
         silent_since.unwrap_or_else(|| self.time.silent_before(exposure(conn, record, self.time)))
     }
 
-    /// The scope of what has shown since `baseline`.
+    /// The scope of what has shown since it was `booked`.
     #[cold]
-    fn period_scope(
+    fn scope_since(
         &mut self,
         conn: &impl Tracked,
         record: &Record,
-        baseline: &Baseline,
+        booked: CaptureTime,
         now: CaptureTime,
     ) -> Option<PartialScope> {
-        let booked = record.first_seen.saturating_add(baseline.age);
         let since = booked.saturating_sub(SHOWS_WITHIN + Micros::from_narrow(record.rtt_max_us.unwrap_or(0)));
         self.marks.scope(conn, record, since.max(self.whole_since(conn, record))..now, self.time)
+    }
+
+    /// Takes out of a `booking` that reports use what only corrects the periods that they left out, and books it there.
+    #[cold]
+    fn leave_out_corrections(
+        &mut self,
+        conn: &impl Tracked,
+        baseline: &Baseline,
+        booking: &mut Booking,
+        now: CaptureTime,
+    ) {
+        let (record, booked) = (booking.record, baseline.booked(booking.record));
+        let was_first = booked < record.first_seen.saturating_add(LONGEST_WAIT);
+        let was_left_out = was_first || self.scope_since(conn, record, line(booked), now) == LEFT_OUT;
+        let traffic = traffic::take_corrections(booking, baseline, was_left_out);
+        let corrections = Booking { scope: LEFT_OUT, traffic, rtt: Default::default(), ..*booking };
+        if traffic::is_news(&corrections) {
+            self.out.book(&corrections);
+        }
     }
 
     /// Called before a late packet makes an entry begin at `time`. If that is in another minute, so is its count.
@@ -310,7 +341,7 @@ impl<'a> Bookkeeper<'a> {
         if connection.silent_since().is_some() {
             let record = entry.record(self.time.rules());
             let counted = (entry.reasons.counted(), entry.booked(&record, self.baselines));
-            count::move_to(&entry.conn, &record, (counted.0, counted.1.as_ref()), time, self.out);
+            count::move_to(&entry.conn, &record, (counted.0, counted.1.as_ref()), time, &mut self.out);
         } else if matches!(entry.reasons.counted(), Counted::As(_)) {
             self.uncount(entry);
         }
@@ -338,7 +369,7 @@ impl<'a> Bookkeeper<'a> {
             (&entry.conn, &records[0], (entry.reasons.counted(), booked.as_ref())),
             (&closed.conn, &records[1], (Counted::No, None)),
         ];
-        let Some(count) = count::unite(both, self.out) else { return };
+        let Some(count) = count::unite(both, &mut self.out) else { return };
         entry.conn.connection.unite(&closed.conn.connection, count, rules);
         if let Some(booked) = booked {
             entry.reasons.set_counted(Counted::No);
@@ -367,7 +398,7 @@ impl<'a> Bookkeeper<'a> {
             Counted::As(standing) => standing,
             Counted::Finally => Standing::of(self.whole_scope(&entry.conn, &record, now + MICROSECOND)),
         };
-        count::withdraw(&record, &baseline, standing, self.out);
+        count::withdraw(&record, &baseline, standing, &mut self.out);
         Some(baseline)
     }
 }

@@ -62,6 +62,39 @@ pub(super) fn take_retries(booking: &mut Booking) -> [Traffic; 2] {
     })
 }
 
+/// Takes out of `booking` the changes that are of all its connection's time: of a count that has become unknown, of gaps
+/// that are not new, and of causes beyond its own retransmissions. If the last booking `was_left_out`, it also takes what revises that one downwards.
+pub(super) fn take_corrections(
+    booking: &mut Booking,
+    baseline: &Baseline,
+    was_left_out: bool,
+) -> [Traffic; 2] {
+    let earlier = baseline.traffic_of(booking.record);
+    [0, 1].map(|at| {
+        let (own, mut taken) = (&mut booking.traffic[at], Traffic::default());
+        let has_new_gap = own.counts[Traffic::GAPS] != 0 && earlier[at].knows(Traffic::GAP_BYTES);
+        for column in Traffic::RETRANSMISSIONS..Traffic::JUDGED.end {
+            let is_old_gap = [Traffic::GAPS, Traffic::GAP_BYTES].contains(&column) && !has_new_gap;
+            let count = own.counts[column];
+            if count != 0 && (is_old_gap || !own.knows(column) || (was_left_out && count < 0)) {
+                taken.counts[column] = std::mem::take(&mut own.counts[column]);
+                taken.known |= 1 << column;
+            }
+        }
+        let causes =
+            Traffic::CAUSES.iter().chain([&Traffic::LOST_BEFORE_TAP]).map(|&cause| own.counts[cause]);
+        let mut surplus =
+            causes.fold(own.counts[Traffic::RETRANSMISSIONS].saturating_neg(), i64::saturating_add);
+        for cause in Traffic::CAUSES {
+            let count = surplus.min(own.counts[cause]).max(0);
+            (own.counts[cause], surplus) = (own.counts[cause] - count, surplus.saturating_sub(count));
+            taken.counts[cause] = taken.counts[cause].saturating_add(count);
+            taken.known |= u16::from(count > 0) << cause;
+        }
+        taken
+    })
+}
+
 /// Client to server, then server to client.
 pub(super) fn period_taps(conn: &impl Tracked, record: &Record) -> [Taps; 2] {
     let client = client_side(record.client < record.server);

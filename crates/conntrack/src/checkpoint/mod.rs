@@ -16,6 +16,7 @@
 //! | early exports | from version 3 on: see `early` |
 //! | closed connections | from version 6 on: see `closed` |
 //! | late keys | from version 6 on: see `late_keys` |
+//! | doubts | from version 7 on: all doubted minutes, and see `provisional` |
 //!
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
 //! this module only promises not to panic on it.
@@ -39,7 +40,7 @@ use crate::track::state::TrackerState;
 use crate::track::tracker::Tracker;
 
 /// A restore reads every version from 1 on.
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 impl Tracker {
     /// Switches on the change tracking that [`Tracker::take_delta`] needs. Call it before the first delta.
@@ -61,6 +62,8 @@ impl Tracker {
         176 + marks.delta_bytes_estimate()
             + marks.closed.delta_bytes_estimate(time.silent_before(time.horizon()))
             + marks.late_keys.delta_bytes_estimate(time.silent_before(time.horizon()))
+            + self.state.doubts.stored_bytes()
+            + self.state.provisional.delta_bytes_estimate(time.silent_before(time.horizon()))
             + patches.log_bytes()
             + filter.changed_bytes()
             + self.state.dormant.delta_bytes_estimate(removals.start(), time)
@@ -114,6 +117,8 @@ impl Tracker {
         early.put(needed_from, horizon, out);
         marks.closed.put(needed_from, horizon, out);
         marks.late_keys.put(needed_from, horizon, out);
+        self.state.doubts.put(out);
+        self.state.provisional.put(needed_from, horizon, out);
     }
 }
 

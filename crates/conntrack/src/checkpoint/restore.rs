@@ -9,6 +9,7 @@ use crosstap_timing::CaptureTime;
 
 use super::coding::{CodedEntry, EntryCoding, EntrySource, take_key};
 use super::{VERSION, outlives_delta};
+use crate::booking::doubts::DoubtedMinutes;
 use crate::booking::lines::{closes_unswept, next_line};
 use crate::bytes::{take, take_times};
 use crate::changes::patches::{Patches, SortedPatches, StoredPatches};
@@ -59,6 +60,8 @@ impl Tracker {
         let marks = FeedMarks::take(&mut { newest.body }, newest.version, &state.time, &state.hasher);
         state.marks = marks.ok_or(RestoreError::Damaged)?;
 
+        state.dormant.settle(state.marks.settled(&state.time));
+
         let overdue_before = state.time.silent_before(newest.horizon);
         let mut gone = (
             Gone::before(overdue_before),
@@ -86,7 +89,8 @@ impl Tracker {
         let (input, state) = (&mut &*header.body, &mut self.state);
         FeedMarks::take(input, header.version, &state.time, &state.hasher)?;
         let (time, then) = (&state.time, state.time.schedule().at(header.horizon));
-        state.filter.load(input, time.delta_lifetime(), |until| time.moved_deadline(until, then))?;
+        let needed = state.marks.settled(time)..time.delta_lifetime().end;
+        state.filter.load(input, needed, |until| time.moved_deadline(until, then))?;
         let numbering = header.patches.as_ref().map(StoredPatches::numbering);
         let mut entries = DeltaEntries { header, patches, numbering };
         self.v4.load(input, &mut entries, &mut gone.0, state)?;
@@ -103,6 +107,13 @@ impl Tracker {
         if header.version >= 6 {
             state.marks.closed.load(input, header.horizon, is_newest)?;
             state.marks.late_keys.load(input, header.horizon)?;
+        }
+        if header.version >= 7 {
+            let doubts = DoubtedMinutes::take(input)?;
+            if is_newest {
+                state.doubts = doubts;
+            }
+            state.provisional.load(input, header.horizon)?;
         }
         input.is_empty().then_some(())
     }

@@ -26,23 +26,24 @@ impl Dormant {
         self.evicted = self.evicted.saturating_add(connections as u64);
     }
 
-    /// Sets the memory of the filter of evicted attempts.
+    /// Sets the memory of the filter of evicted attempts, and of the one that late packets ask.
     pub fn limit_filter(&mut self, bytes: usize, time: &Timeline) {
         self.evicted_attempts.allow(bytes, time.clock(), MAX_HANDSHAKE);
+        self.evicted_overtaken.allow(bytes, time.clock(), time.rules().idle_timeout);
     }
 
-    /// Evicts the longest silent ones, strays first and then attempts, until they have freed `wanted_bytes` or are down to
+    /// Evicts the longest silent ones, overtaken ones first, then strays and then attempts, until they have freed `wanted_bytes` or are down to
     /// `kept_bytes`. False if there was none to evict.
     pub fn evict(&mut self, wanted_bytes: usize, kept_bytes: usize, time: &Timeline) -> bool {
-        if self.evict_overtaken(wanted_bytes) {
+        let held_bytes = self.table_bytes() + self.overtaken.memory_bytes();
+        let (bytes, count) = (wanted_bytes.min(held_bytes.saturating_sub(kept_bytes)), self.len());
+        if bytes > 0 && self.evict_overtaken(bytes, time) {
             return true;
         }
-        let bytes = wanted_bytes.min(self.table_bytes().saturating_sub(kept_bytes));
-        let count = self.len();
         if bytes == 0 || count == 0 {
             return false;
         }
-        let Dormant { established, attempts, strays, evicted_attempts, .. } = self;
+        let Dormant { established, attempts, strays, evicted_attempts, evicted_overtaken, .. } = self;
         let are_attempts = strays.len() == 0 && attempts.len() > 0;
         let (table, others) = match (strays.len(), attempts.len()) {
             (0, 0) => (established, None),
@@ -56,6 +57,9 @@ impl Dormant {
             seen = Some((first.min(last_seen), last.max(last_seen)));
             let until = retries_until(last_seen);
             let hash = entry.hash(&self.hasher);
+            if time.deadline(last_seen) > self.settled {
+                evicted_overtaken.insert(hash, time.deadline(last_seen));
+            }
             has_rival |=
                 others.is_none_or(|others| others.iter().any(|other| other.holds(entry.key(), hash)));
             if until > time.horizon() && !entry.is_trace() && entry.connection().may_retry_handshake() {

@@ -128,12 +128,18 @@ impl Dormant {
         self.tables().into_iter().chain([&self.overtaken])
     }
 
-    /// Evicts about `bytes` of those that only late packets can resume. They are then counted again, and are partial either
-    /// way. False if there was none.
-    pub fn evict_overtaken(&mut self, bytes: usize) -> bool {
+    /// Whether a late packet at `time` might have found a closed connection, had that not been evicted.
+    pub fn may_have_evicted(&self, hash: u64, time: CaptureTime) -> bool {
+        self.evicted_overtaken.contains(hash, time)
+    }
+
+    /// Evicts about `bytes` of those that only late packets can resume. False if there was none.
+    pub(super) fn evict_overtaken(&mut self, bytes: usize, time: &Timeline) -> bool {
         let count = self.overtaken.len();
         if count > 0 {
-            self.overtaken.evict(bytes, &self.hasher, |_| {});
+            self.overtaken.evict(bytes, &self.hasher, |entry| {
+                self.evicted_overtaken.insert(entry.hash(&self.hasher), time.deadline(entry.last_seen()))
+            });
             self.count_evicted(count - self.overtaken.len());
         }
         count > 0

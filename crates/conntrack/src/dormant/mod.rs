@@ -50,6 +50,10 @@ pub(crate) struct Dormant {
     /// The end of that range, leaving out the strays that were alone on their keys.
     evicted_rivals_until: CaptureTime,
     evicted_attempts: EvictionFilter,
+    /// The keys of the evicted ones whose records were still open in time that a tap owes. Only late packets ask.
+    evicted_overtaken: EvictionFilter,
+    /// No late packet can come from before this time, as of the last sweep.
+    settled: CaptureTime,
     hasher: KeyHasher,
     scratch: Vec<u8>,
 }
@@ -71,7 +75,8 @@ pub(crate) struct Recall {
 
 impl Dormant {
     pub fn new(hasher: KeyHasher) -> Dormant {
-        let (established, attempts, strays, overtaken, evicted_attempts) = Default::default();
+        let (established, attempts, strays, overtaken, evicted_attempts, evicted_overtaken) =
+            Default::default();
         Dormant {
             established,
             attempts,
@@ -81,6 +86,8 @@ impl Dormant {
             evicted_seen: CaptureTime::ZERO..CaptureTime::ZERO,
             evicted_rivals_until: CaptureTime::ZERO,
             evicted_attempts,
+            evicted_overtaken,
+            settled: CaptureTime::ZERO,
             hasher,
             scratch: Vec::new(),
         }
@@ -108,6 +115,7 @@ impl Dormant {
         self.table_bytes()
             + self.overtaken.memory_bytes()
             + self.evicted_attempts.memory_bytes()
+            + self.evicted_overtaken.memory_bytes()
             + self.scratch.capacity()
     }
 
@@ -366,9 +374,16 @@ impl Dormant {
         self.attempts.forget_before(attempts, &self.hasher);
         self.strays.forget_before(strays, &self.hasher);
         self.evicted_attempts.forget(time.horizon());
+        self.settle(settled);
         if self.len() == 0 {
             self.scratch = Vec::new();
         }
+    }
+
+    #[inline]
+    pub fn settle(&mut self, settled: CaptureTime) {
+        self.settled = settled;
+        self.evicted_overtaken.forget(settled);
     }
 }
 

@@ -10,6 +10,7 @@
 //! | attempts | the same |
 //! | strays | from version 3 on: the same; then the time that evictions cover without the strays that were alone |
 //! | overtaken | from version 6 on: the same |
+//! | their evictions | from version 7 on: the whole filter, which only a debt keeps |
 
 use std::collections::BTreeSet;
 
@@ -39,7 +40,9 @@ impl Dormant {
                 + table.changes.resumed.len()
                 + (stored_bytes as f64 * rewritten) as usize
         };
-        138 + self.all_tables().map(of_table).sum::<usize>() + evicted_attempts.changed_bytes()
+        154 + self.all_tables().map(of_table).sum::<usize>()
+            + evicted_attempts.changed_bytes()
+            + self.evicted_overtaken.memory_bytes()
     }
 
     /// Appends its part of a delta, which makes those before `needed_from` needless.
@@ -59,6 +62,8 @@ impl Dormant {
         [established, attempts, strays].into_iter().for_each(|table| put_table(table, out));
         put_times(out, [self.evicted_rivals_until]);
         put_table(overtaken, out);
+        self.evicted_overtaken.forget_stored();
+        self.evicted_overtaken.put(CaptureTime::MAX, out);
     }
 }
 
@@ -105,6 +110,9 @@ impl<'a> GoneDormant<'a> {
         }
         if version >= 6 {
             self.load_table(input, 3, stored, &mut dormant.overtaken, &dormant.hasher)?;
+        }
+        if version >= 7 {
+            dormant.evicted_overtaken.load(input, dormant.settled..CaptureTime::MAX, |until| until)?;
         }
         dormant.evicted_rivals_until = dormant.evicted_rivals_until.max(rivals_until);
         Some(())

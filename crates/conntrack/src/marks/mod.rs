@@ -129,9 +129,18 @@ impl FeedMarks {
 
     /// Whether a connection may lack what `tap` showed of it in `window`, or has had that late.
     pub fn has_gap(&self, tap: TapId, record: &Record, window: Range<CaptureTime>) -> bool {
+        self.is_behind(tap, record, window.clone()) || self.outages.has_gap(tap, window)
+    }
+
+    /// Whether `tap` owes some of `window`, or has given the connection packets of it late.
+    pub fn is_behind(&self, tap: TapId, record: &Record, window: Range<CaptureTime>) -> bool {
         self.owed.of_tap(tap).is_some_and(|from| from < window.end)
             || self.late_taps(record, window.start).any(|late| late == tap)
-            || self.outages.has_gap(tap, window)
+    }
+
+    /// Whether a connection's key has had late packets that bear on the time `since` then.
+    pub fn had_late_packets(&self, record: &Record, since: CaptureTime) -> bool {
+        self.late_taps(record, since).next().is_some()
     }
 
     #[inline]
@@ -255,7 +264,7 @@ impl FeedMarks {
     /// The scope of a connection's own `record` if only the outages in `window` counted.
     ///
     /// Owed time is mostly paid, and a booking that proves incomplete is then revised. So it counts only for a connection
-    /// at that tap, and for one that has had packets in that time and closes.
+    /// at that tap, and for one that has had packets in that time and closes. Readers doubt the others meanwhile.
     #[inline]
     pub fn scope(
         &mut self,

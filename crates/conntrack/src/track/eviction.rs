@@ -21,7 +21,7 @@ const DORMANT_SHARE: usize = 4;
 /// The share of the filter of evicted attempts.
 const ATTEMPT_FILTER_SHARE: usize = 16;
 const MAX_ATTEMPT_FILTER_BYTES: usize = 4 << 20;
-/// The share that the keys with late packets may keep.
+/// The share that the keys with late packets may keep, and again the loss that those may take back.
 const LATE_KEYS_SHARE: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +48,9 @@ impl Tracker {
     #[cold]
     fn evict(&mut self, out: Emit) {
         self.state.marks.late_keys.fit(self.budget_bytes / LATE_KEYS_SHARE);
+        if self.state.provisional.memory_bytes() > self.budget_bytes / LATE_KEYS_SHARE {
+            self.state.provisional.take_back(CaptureTime::ZERO, |_| true, out.output());
+        }
         for rank in [EvictionRank::HalfOpen, EvictionRank::Closed, EvictionRank::Open] {
             loop {
                 if self.v4.tables.full.len() + self.v6.tables.full.len() == 0 {

@@ -38,6 +38,9 @@ impl Tracker {
         self.v6.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
         self.state.marks.set_finishing(false);
         self.state.baselines.free(CaptureTime::MAX);
+        if self.state.marks.owed.start().is_none() {
+            self.state.doubts.settle(CaptureTime::MAX, out.output());
+        }
     }
 
     /// Enters the periods that begin before `time`, each after closing what was due under the one before.
@@ -78,12 +81,15 @@ impl Tracker {
             self.v4.book_due(horizon, state, out);
             self.v6.book_due(horizon, state, out);
         }
+        let step = state.time.horizon()..horizon;
         state.time.advance_horizon(horizon);
         let cutoff = state.time.silent_before(horizon);
         self.v4.close_before(cutoff, CloseCause::Idle, state, out);
         self.v6.close_before(cutoff, CloseCause::Idle, state, out);
         state.baselines.free(horizon);
         let settled = state.marks.settled(&state.time);
+        state.doubts.pass(step, &state.marks.owed, out.output());
+        state.provisional.forget(settled);
         state.filter.forget(settled);
         state.dormant.sweep(&state.time, settled);
         if state.marks.forget(&state.time, || state.dormant.earliest_exposure()) {

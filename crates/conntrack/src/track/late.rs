@@ -6,10 +6,12 @@ use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::TrackerOutput;
 use crosstap_slice::for_each_key;
 use crosstap_timing::CaptureTime;
+use foldhash::HashSet;
 
 use super::batch::TrackerScratch;
 use super::outlet::RecordOutlet;
 use super::siblings::SiblingSet;
+use super::state::TrackerState;
 use super::tracker::Tracker;
 use crate::marks::owed::OwedTime;
 use crate::table::{LookUp, SlotHint};
@@ -31,12 +33,17 @@ impl Tracker {
         slices: &[(TapId, &[u8])],
         out: &mut impl TrackerOutput,
     ) {
+        let mut hashes = HashSet::default();
         for &(tap, bytes) in slices {
             for_each_key(bytes, |key| {
                 let hash = self.hash(&key);
                 self.state.marks.late_keys.insert(hash, tap, self.state.time.clock());
+                hashes.extend((!self.state.provisional.is_empty()).then_some(hash));
             });
         }
+        let mut provisional = std::mem::take(&mut self.state.provisional);
+        provisional.take_back(step.start, |key| hashes.contains(&self.hash(key)), out);
+        self.state.provisional = provisional;
         self.state.time.use_rules_of(Some(step.start));
         let (TrackerScratch { reader, batch, .. }, slots) = (scratch, &mut Vec::new());
         RecordOutlet::with(out, |out| {
@@ -61,6 +68,15 @@ impl Tracker {
         });
         self.state.time.use_rules_of(None);
         self.has_overdue = true;
+    }
+
+    /// Called for each `outage` of a tap, or of all. What was booked without the owed time in it stays in doubt.
+    pub(super) fn give_up(&mut self, tap: Option<TapId>, outage: &Range<CaptureTime>) {
+        let TrackerState { marks, doubts, time, .. } = &mut self.state;
+        for (own, from) in marks.owed.before(outage.end).filter(|&(own, _)| tap.is_none_or(|tap| tap == own))
+        {
+            doubts.give_up(own, from.max(outage.start)..outage.end.min(time.horizon()));
+        }
     }
 
     /// A key is needed for as long as a new connection's marks can reach back to its late packets, and then while it has any

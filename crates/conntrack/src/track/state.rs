@@ -6,6 +6,8 @@ use crosstap_timing::CaptureTime;
 
 use super::outlet::Emit;
 use crate::booking::Bookkeeper;
+use crate::booking::doubts::DoubtedMinutes;
+use crate::booking::provisional::ProvisionalLoss;
 use crate::changes::patches::Patches;
 use crate::changes::removals::Removals;
 use crate::dormant::Dormant;
@@ -25,6 +27,8 @@ pub(crate) struct TrackerState {
     pub marks: FeedMarks,
     pub early: EarlyExports,
     pub baselines: Arena,
+    pub doubts: DoubtedMinutes,
+    pub provisional: ProvisionalLoss,
     pub dormant: Dormant,
     pub filter: EvictionFilter,
     pub evicted: u64,
@@ -34,14 +38,32 @@ pub(crate) struct TrackerState {
 
 impl TrackerState {
     pub fn new(time: Timeline, hasher: KeyHasher) -> TrackerState {
-        let (early, baselines, filter, removals, patches) = Default::default();
+        let (early, baselines, doubts, provisional, filter, removals, patches) = Default::default();
         let (marks, dormant) = (FeedMarks::new(hasher.clone()), Dormant::new(hasher.clone()));
-        TrackerState { time, hasher, marks, early, baselines, dormant, filter, evicted: 0, removals, patches }
+        TrackerState {
+            time,
+            hasher,
+            marks,
+            early,
+            baselines,
+            doubts,
+            provisional,
+            dormant,
+            filter,
+            evicted: 0,
+            removals,
+            patches,
+        }
     }
 
     #[inline]
     pub fn bookkeeper<'a>(&'a mut self, out: Emit<'a, '_>) -> Bookkeeper<'a> {
-        Bookkeeper::new(&mut self.baselines, &mut self.marks, &self.time, out.output())
+        Bookkeeper::new(
+            (&mut self.baselines, &mut self.provisional),
+            &mut self.marks,
+            &self.time,
+            out.output(),
+        )
     }
 
     /// Books the rest of an entry, remembers it if it may resume, and exports its record.

@@ -86,6 +86,7 @@ impl Tracker {
             + self.state.filter.memory_bytes()
             + self.state.removals.memory_bytes()
             + self.state.baselines.memory_bytes()
+            + self.state.provisional.memory_bytes()
     }
 
     /// Takes a schedule that differs from its own only from the horizon on.
@@ -130,6 +131,7 @@ impl Tracker {
     /// returns what their readers must [join to them](crosstap_record::Record::mark_late).
     pub fn declare_gap(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
         self.state.marks.declare_outage(Some(tap), interval.clone(), self.settled());
+        self.give_up(Some(tap), &interval);
         self.late_gap(tap, interval)
     }
 
@@ -137,6 +139,7 @@ impl Tracker {
     /// [`declare_gap`](Self::declare_gap).
     pub fn declare_lost_direction(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
         self.state.marks.declare_lost_direction(tap, interval.clone(), self.settled());
+        self.give_up(Some(tap), &interval);
         self.late_gap(tap, interval)
     }
 
@@ -181,6 +184,7 @@ impl Tracker {
 
     /// Says that what the shard knew of `interval` is lost.
     pub fn declare_state_lost(&mut self, interval: Range<CaptureTime>) {
-        self.state.marks.declare_outage(None, interval, self.settled());
+        self.state.marks.declare_outage(None, interval.clone(), self.settled());
+        self.give_up(None, &interval);
     }
 }

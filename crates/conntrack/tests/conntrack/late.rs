@@ -543,6 +543,44 @@ fn generated_connections_with_late_packets_keep_their_times_their_taps_and_one_c
 }
 
 #[test]
+fn a_connection_that_counts_twice_because_it_was_evicted_in_a_stall_says_so() {
+    let profile = "carrier,packets=20,data=30%,taps=4,pps=1000,established=30,reuse=0%,skew=0,duration=60s";
+    let sightings = traffic::generated(&format!("{profile},start=1800000000"));
+    let (right, mut twice) = (Run::with_stall(1, 0..0).play(&sightings).0, 0);
+    let tells = |record: &&Record| {
+        [PartialReason::Evicted, PartialReason::AfterEviction]
+            .iter()
+            .any(|&own| record.partial_reasons.contains(own))
+    };
+    for (budget_bytes, fails_after) in [(150_000, 1), (300_000, 5), (450_000, u64::MAX), (usize::MAX, 5)] {
+        let (records, _) = Run { budget_bytes, fails_after, ..Run::with_stall(1, 20..44) }.play(&sightings);
+        let right = by_key(&right);
+        for (key, own) in by_key(&records) {
+            if connections(own.iter().copied()).len() > connections(right[&key].iter().copied()).len() {
+                assert!(own.iter().any(tells), "{budget_bytes}: {own:?}");
+                twice += 1;
+            }
+        }
+        assert!(budget_bytes < usize::MAX || !records.iter().any(|own| tells(&own)));
+    }
+    assert!(twice > 20, "{twice}");
+}
+
+#[test]
+fn a_piece_of_late_packets_does_not_claim_to_begin_where_the_stream_has_ended() {
+    let upstream = |(_, mut packet): Sighting| {
+        let copy = (0, packet);
+        packet.segment.time -= MS;
+        [(1, packet), copy]
+    };
+    let sightings = in_order(transfer(1, [0, 0], 11..13).into_iter().flat_map(upstream).collect());
+    let run = Run::with_stall(1, 10..34);
+    let ((records, _), (right, _)) = (run.play(&sightings), run.without_stalls(&sightings));
+    let first_seqs = |record: &Record| [record.c2s.first_seq, record.s2c.first_seq];
+    assert_eq!(Vec::from_iter(records.iter().map(first_seqs)), [[None; 2], first_seqs(&right[0])]);
+}
+
+#[test]
 fn late_packets_are_counted_and_marked_within_a_small_budget() {
     let sightings =
         traffic::generated("carrier,packets=20,data=30%,taps=4,pps=1000,duration=60s,start=1800000000");

@@ -56,6 +56,7 @@ pub struct DigestBuilder {
 
 impl DigestBuilder {
     pub fn with_minute(mut self, minute: u64, mut summary: Summary) -> DigestBuilder {
+        summary.apply_debts();
         summary.tables.pauses.unseen = SampledShare::of_minute(minute, &summary).unseen;
         summary.tables.routes.date(minute);
         self.add_events(minute, &summary);

@@ -17,7 +17,7 @@ use super::{
 use crate::{ExportFile, FormatError, Labels, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
@@ -197,8 +197,10 @@ impl Summary {
         if is_wanted(Scope::System as usize) {
             add_systems(&mut self.tables.systems, contents.later.systems, contents.version)?;
         }
-        if contents.version > 2 {
+        if contents.version > 6 {
             add_rows(&mut self.tables.absences, contents.absences, &ids)?;
+        } else if contents.version > 2 {
+            add_rows_as(&mut self.tables.absences, contents.absences, &ids, <(u64, bool, bool, u64)>::into)?;
         } else {
             add_rows_as(&mut self.tables.absences, contents.absences, &ids, <(u64, bool)>::into)?;
             // Once merged, the records that a gap of version 1 made partial cannot be told from later ones.

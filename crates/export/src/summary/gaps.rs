@@ -1,12 +1,13 @@
-//! Turns the gaps that a worker passes into each minute's [`Absence`] rows.
+//! Turns the gaps and the owed time that a worker passes into each minute's [`Absence`] rows.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_packet::TapId;
+use crosstap_record::DebtNews;
 use crosstap_timing::{CaptureTime, MINUTE};
 
-use super::{Absence, Merge, NO_NAME, SummaryTables, file};
+use super::{Absence, Count, Merge, NO_NAME, SummaryTables, file};
 use crate::Labels;
 use crate::layout::{minute_of, minute_start, minutes_until};
 
@@ -21,21 +22,28 @@ pub struct GapMinutes {
 
 impl GapMinutes {
     pub fn note(&mut self, tap: TapId, gap: Range<CaptureTime>) {
-        let last_minutes = minute_start(minutes_until(gap.end).saturating_sub(Absence::LAST_MINUTES));
         let since = self.join(tap, &gap);
-        let mut from = gap.start;
-        while from < gap.end {
-            let (minute, start) = (minute_of(from), from.floor(MINUTE));
-            let to = gap.end.min(start.saturating_add(MINUTE));
-            let earlier_minutes = start.saturating_since(since) / MINUTE;
-            let absence = Absence {
-                missing_seconds: Absence::seconds_of(from..to),
-                earlier_minutes,
-                ..Absence::default()
-            };
-            self.minutes.entry(minute).or_default().entry(tap).or_default().merge(&absence);
-            from = to.max(last_minutes);
+        for part in by_minute(gap) {
+            let earlier_minutes = part.start.floor(MINUTE).saturating_since(since) / MINUTE;
+            let missing_seconds = Absence::seconds_of(part.clone());
+            self.add(tap, part.start, Absence { missing_seconds, earlier_minutes, ..Absence::default() });
         }
+    }
+
+    pub fn note_debt(&mut self, tap: TapId, news: DebtNews) {
+        let doubts = |count| Absence { doubts: Count(count), ..Absence::default() };
+        match news {
+            DebtNews::Passed(time) => by_minute(time).for_each(|part| {
+                let behind_seconds = Absence::seconds_of(part.clone());
+                self.add(tap, part.start, Absence { behind_seconds, ..Absence::default() });
+            }),
+            DebtNews::Doubted(minute) => self.add(tap, minute, doubts(1)),
+            DebtNews::Settled(minute) => self.add(tap, minute, doubts(-1)),
+        }
+    }
+
+    fn add(&mut self, tap: TapId, time: CaptureTime, absence: Absence) {
+        self.minutes.entry(minute_of(time)).or_default().entry(tap).or_default().merge(&absence);
     }
 
     /// Returns the start of the gap that `piece` is a part of, as far as this worker has seen it.
@@ -62,6 +70,15 @@ impl GapMinutes {
         };
         std::mem::take(&mut self.minutes).into_iter().map(encode).collect()
     }
+}
+
+/// The parts of `time` in its first minute, and in its [last ones](Absence::LAST_MINUTES).
+fn by_minute(time: Range<CaptureTime>) -> impl Iterator<Item = Range<CaptureTime>> {
+    let last_minutes = minute_start(minutes_until(time.end).saturating_sub(Absence::LAST_MINUTES));
+    let part = move |from: CaptureTime| {
+        (from < time.end).then(|| from..time.end.min(from.floor(MINUTE).saturating_add(MINUTE)))
+    };
+    std::iter::successors(part(time.start), move |own| part(own.end.max(last_minutes)))
 }
 
 #[cfg(test)]

@@ -29,6 +29,18 @@ impl Summary {
         }
     }
 
+    /// Makes all that is used partial because of other taps.
+    pub(super) fn doubt_all(&mut self) {
+        let tables = &mut self.tables;
+        tables.routes.leave_out(&[]);
+        let rows =
+            tables.aggregates.iter_mut().chain([&mut tables.systems]).flat_map(|table| &mut table.rows);
+        rows.map(|(_, row)| row)
+            .chain(tables.cuts.systems.rows_mut().map(|(_, row)| row))
+            .chain(tables.servers.rows_mut().map(|(_, row)| row))
+            .for_each(|row| row.doubt(Overlap::Nothing));
+    }
+
     fn leave_out(&mut self, late: &[NameId]) {
         let (tables, sites) = (&mut self.tables, &self.sites);
         let mut seen = Aggregate::default();

@@ -8,6 +8,7 @@ mod append;
 mod bounded;
 mod bursts;
 mod cuts;
+mod debts;
 mod digest;
 mod drops;
 mod established;

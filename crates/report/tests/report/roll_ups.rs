@@ -66,7 +66,7 @@ async fn a_damaged_or_newer_summary_is_named_and_never_rolled_up() {
     let fixture = Fixture::full().await;
     let path = paths_ending(&fixture.sink, ".summary").await.remove(0);
     let intact = fixture.sink.get(&path).await.unwrap();
-    for (at, problem) in [(100, "checksum"), (16, "version 14"), (0, "not a summary")] {
+    for (at, problem) in [(100, "checksum"), (16, "version 15"), (0, "not a summary")] {
         let mut damaged = intact.to_vec();
         damaged[at] ^= 8;
         fixture.sink.put(&path, damaged.into()).await.unwrap();

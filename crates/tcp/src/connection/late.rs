@@ -28,7 +28,14 @@ impl Connection {
             _ => false,
         };
         if !is_counted {
+            let was_ambiguous = self.is_ambiguous();
             self.observe_by_general_path(tap, segment, rules);
+            // It has only come out of turn, and contradicts no clock.
+            if let Form::Full(full) = &mut self.0
+                && !was_ambiguous
+            {
+                full.halves.iter_mut().for_each(|sender| sender.seen.remove(SeenFlags::AMBIGUOUS));
+            }
         }
     }
 

@@ -15,7 +15,9 @@ impl Resumed {
         record.partial_reasons.0 |= reasons.0;
         for (side, direction) in [(client, &mut record.c2s), (client.other(), &mut record.s2c)] {
             if let Some(position) = self.positions[side as usize] {
-                direction.first_seq = Some(position.0);
+                // Late packets lie anywhere before that position. The piece that they overlap has the first number.
+                let is_carried_on = self.overlap.is_zero() || self.carries_half[side as usize];
+                direction.first_seq = is_carried_on.then_some(position.0);
             }
             // A direction that the taps saw before, and that is not acknowledged any further, has just been silent.
             let (sender, peer) = full.pair(side);

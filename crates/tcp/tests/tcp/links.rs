@@ -68,6 +68,7 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
                 new_loss,
                 is_left_out: false,
                 had_gap: &|_, _| false,
+                is_behind: &|_, _| false,
                 open_after,
                 now: CaptureTime::MAX,
             },

@@ -173,6 +173,7 @@ fn passages(sightings: &[Sighting]) -> (Vec<Record>, Vec<Passage>) {
                 new_loss: own.lost_between_taps.unwrap_or(0),
                 is_left_out: false,
                 had_gap: &|_, _| false,
+                is_behind: &|_, _| false,
                 open_after: CaptureTime::MAX,
                 now: CaptureTime::MAX,
             };

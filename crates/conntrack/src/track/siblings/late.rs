@@ -5,6 +5,7 @@
 
 use crosstap_packet::batch::KeyPackets;
 use crosstap_packet::{Segment, TapId};
+use crosstap_record::PartialReason;
 use crosstap_tcp::{Allowance, Bound, Connection, Packets, Siblings};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
@@ -13,7 +14,7 @@ use crate::booking::lines::next_line;
 use crate::dormant::{is_late_piece, joins_once_closed};
 use crate::event::CloseCause;
 use crate::schedule::timeline::Timeline;
-use crate::table::entry::{Entry, EntryReasons, Full, MAX_SIBLINGS};
+use crate::table::entry::{Entry, EntryReasons, Full, MAX_SIBLINGS, only_reason};
 
 impl<const N: usize> SiblingSet<'_, '_, N> {
     /// Takes the key's packets in one batch of late slices.
@@ -31,7 +32,8 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
     }
 
     fn absorb_late(&mut self, packets: &mut impl Packets) {
-        let (_allowance, mut out_of_turn_since) = (Allowance::for_packets(packets.left()), None);
+        let _allowance = Allowance::for_packets(packets.left());
+        let (first, mut out_of_turn_since) = (packets.next_time(Bound::NONE), None);
         while let Some(now) = packets.next_time(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
             self.close_expired(now);
@@ -55,6 +57,11 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         }
         if let Some(since) = out_of_turn_since {
             self.join_pieces(since);
+        }
+        if first.is_some_and(|first| self.state.dormant.may_have_evicted(self.hash, first)) {
+            self.slots
+                .iter()
+                .for_each(|&slot| self.store.mark(slot, only_reason(PartialReason::AfterEviction)));
         }
     }
 

@@ -68,7 +68,7 @@ impl Summary {
             self.tables
                 .absences
                 .get((tap, NO_NAME))
-                .is_some_and(|own| own.missing_seconds != 0 || own.is_late)
+                .is_some_and(|own| own.lacking_seconds() != 0 || own.is_late)
         };
         let ends = [Leg::Inside, Leg::Outside].map(|leg| nearest(&taps, leg, is_missing));
         let names = ends.each_ref().map(|taps| {

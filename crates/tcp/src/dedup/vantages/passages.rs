@@ -32,6 +32,8 @@ pub struct BookedDirection<'a> {
     pub is_left_out: bool,
     /// Whether a tap has had a gap since a time.
     pub had_gap: &'a dyn Fn(TapId, CaptureTime) -> bool,
+    /// Whether a tap owes packets since a time, or has delivered some late.
+    pub is_behind: &'a dyn Fn(TapId, CaptureTime) -> bool,
     /// Packets after this time may follow. `CaptureTime::MAX` if none will.
     pub open_after: CaptureTime,
     /// All of its packets before this time have been shown.
@@ -116,6 +118,10 @@ impl BookingMoment<'_> {
         self.last.saturating_sub(age.cast_unsigned().widen())
     }
 
+    pub(super) fn period_start(&self) -> CaptureTime {
+        self.last.floor(BOOKING_PERIOD)
+    }
+
     fn fate(&self, hop @ Hop { up, down, .. }: &Hop, packets: u64) -> Fate {
         let since = self.full_time(down.since);
         let is_silent = down.missed > up.missed && down.is_overdue(self.sender.last, self.lag);
@@ -134,7 +140,7 @@ impl BookingMoment<'_> {
     /// When the first packet that a link's downstream tap has missed was sent, if that was in this period and it has
     /// arrived: it was acknowledged, or no timer has had it sent again.
     fn unseen(&self, Hop { up, down, .. }: &Hop, now: CaptureTime) -> Option<CaptureTime> {
-        let (since, start) = (self.full_time(down.since), self.last.floor(BOOKING_PERIOD));
+        let (since, start) = (self.full_time(down.since), self.period_start());
         let is_timer_over =
             now.min(start.saturating_add(BOOKING_PERIOD)).saturating_since(since) > LONGEST_TIMER.widen();
         let is_unrepeated = is_timer_over && down.missed_repeats == 0 && !down.has_missed_retry();
@@ -206,8 +212,7 @@ impl Vantages {
         for entry in self.link_losses() {
             if entry.may_be_left && self.on_route().all(|(_, vantage)| vantage.tap != entry.link.1) {
                 let passage = passage_on(&mut passages, entry.link);
-                let left_at =
-                    entry.left_at.map(|time| moment.full_time(time).max(moment.last.floor(BOOKING_PERIOD)));
+                let left_at = entry.left_at.map(|time| moment.full_time(time).max(moment.period_start()));
                 (passage.fate, passage.unseen) = (Fate::Bypassed, left_at);
             }
             if let Some((since, until)) = entry.ended_stall {

@@ -3,6 +3,8 @@
 //! The tap behind a dead link may be dark, so a stall counts on its link whatever the gaps. But in a series of three, a gap
 //! of the middle tap looks the same while the link behind it is dead. A direction that flowed until it stopped rules that
 //! out. One that stopped after a pause is *blind*, and names no link until the tap has watched a retry fail to come.
+//!
+//! The silence of a tap that is behind proves nothing, and neither do its packets while they come out of turn.
 
 use crosstap_record::{Fate, Passage};
 use crosstap_timing::CaptureTime;
@@ -42,8 +44,17 @@ impl Vantages {
             direction.now.saturating_since(latest) > moment.lag.widen() && !had_gap(latest)
         };
         let with_new = entry.unproven.saturating_add_signed(passage.lost);
-        if is_suspect && !(passage.is_stopped() && hop.is_some_and(is_watched)) {
-            passage.is_blind = passage.is_stopped() || entry.holds_flight;
+        // A stop is proven by a retry that both taps have watched on time.
+        let retried = hop.filter(|_| passage.is_stopped()).map(|hop| moment.full_time(hop.up.latest));
+        let stopped = passage.ended_stall.filter(|_| passage.stalled.is_none()).map(|(since, _)| since);
+        let since = retried.into_iter().chain(stopped).fold(moment.period_start(), Ord::min);
+        let is_behind = [passage.up, passage.down].iter().any(|&tap| (direction.is_behind)(tap, since));
+        if is_behind && passage.fate == Fate::Bypassed {
+            passage.fate = Fate::Unknown;
+        }
+        passage.unseen.take_if(|_| is_behind);
+        if is_behind || (is_suspect && !(passage.is_stopped() && hop.is_some_and(is_watched))) {
+            passage.is_blind = is_suspect && (passage.is_stopped() || entry.holds_flight);
             passage.unproven = if passage.is_stopped() { with_new } else { 0 };
             passage.set_aside = std::mem::take(&mut passage.lost);
             (passage.lossy_directions, passage.stalled, passage.ended_stall) = (0, None, None);
