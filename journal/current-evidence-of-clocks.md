@@ -25,6 +25,16 @@ Only those in bold were built. The others were rejected by reading the scripts' 
 | An agent starts without nodes | Each batch carries its correction, and the shard compares | Round trips would be null, but durations wrong, and the store would need a new version |
 | | **It keeps the correction in a file, and tells the shards if that was not the ordered one** | The sound case keeps its whole answer. Tallies carry the correction, for a takeover |
 
+## Results
+`steered` in `crates/conntrack` has a real tracker, with outages, idle routes, a NAT and a stranger.
+
+| Clocks | Seeds | Result |
+|---|--:|---|
+| True | 10,000 | None was moved or doubted. Without the rule for resends, for handshakes or for clients, the first 40 seeds fail |
+| One is 30 to 200 ms off, during a backlog, and may be set right | 1,000 | All were corrected to within 1 ms. Every round trip was within 2 ms or null, and none was null at the end |
+
+The second found two wrong guesses: that a shard [needs only the moves that began last](bugs/long-clock-move-forgotten.md), and that a node [needs no word of a correction](bugs/stranger-keeps-up-a-doubt.md) to forget its doubts.
+
 ## What is left
 - A node sees only its shards' samples. Among many nodes, it may lack ten clients of a way before a quick backlog's records have left.
 - Whoever has ten addresses and both ends can forge a way that has little other traffic.
