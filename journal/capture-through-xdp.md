@@ -35,7 +35,7 @@ The programs are assembled in Rust, by the assembler that the rings' filter had.
 
 ## What failed
 **Frames can miss XDP.** `tc mirred ingress` puts them straight into the stack, where only the host's own were expected. The first check took another host's frame at the socket, during a lease, as proof. A model that tested it ran tcpdump meanwhile, and lost 28,010 frames unmarked.
-Now one socket counts all arrivals and the gate all that it passes. The excess is a gap, and the agent changes to the rings. A frame that is lost between the two hides one that misses the gate, until it is written off after 200 to 400 rounds.
+Now one socket counts all arrivals and the gate all that it passes. The excess is a gap, and the agent changes to the rings. A frame that is lost between the two hides one that misses the gate, until it is written off after 200 to 400 rounds. [That is a gap now](bugs/a-lost-frame-hides-one-that-misses-xdp.md).
 
 **A veth counts a full queue only at its sender**, once it has a program. The agent reads that end's `tx_dropped`.
 

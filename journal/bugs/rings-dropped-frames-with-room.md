@@ -33,7 +33,10 @@ So `a_slot_that_the_kernel_leaves_unwritten_gives_no_frame` shows only that the 
 **Left.** The kernel chooses a ring before it takes that ring's lock, so two cores can both count on its last slot. With four senders in the first test, 2 of 100 tries lost one frame each. We read that cause, and did not trace it.
 Filling one ring after another would avoid it, but all cores then share one lock, which [halved their rate](../live-cores.md#frames-lost-in-rings-that-have-room). A busy tap would lose frames without any pause.
 
-`two_cores_that_race_for_a_rings_last_slot_lose_no_frame` repeats the try until it loses one.
+`two_cores_that_race_for_a_rings_last_slot_lose_no_frame` repeats the try until it loses one. It depends on luck, so it runs only on request.
+
+**A cure to time.** With `PACKET_FANOUT_CPU` and a ring for each CPU, no two can count on the same last slot, since others spill only into a ring that has a quarter free.
+On four cores that lost nothing in 600 tries, where the hash lost a frame in the 2nd, 11th and 29th. It is not in the product: a tap would have dozens of rings in place of four, each with its own set-up and its own system calls in every round, and that was not timed.
 
 | Other cures | Why not |
 |---|---|

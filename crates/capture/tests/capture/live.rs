@@ -814,3 +814,33 @@ fn small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled() {
         );
     }
 }
+
+/// The kernel chooses a ring before it takes that ring's lock. Each try fills one ring once, and leaves the others
+/// under three quarters full. The test ends with the first that loses a frame.
+#[test]
+#[ignore = "it needs several idle cores, and luck"]
+#[should_panic(expected = "the rings had room")]
+fn two_cores_that_race_for_a_rings_last_slot_lose_no_frame() {
+    assert!(enter_namespace());
+    let mut interface =
+        Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20, ..SMALL }).unwrap();
+    let sockets = Vec::from_iter((0..200).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let barrier = std::sync::Barrier::new(4);
+    for attempt in 0..600 {
+        send_on_loopback(1500);
+        thread::scope(|scope| {
+            for sockets in sockets.chunks(50) {
+                scope.spawn(|| {
+                    barrier.wait();
+                    for socket in sockets.iter().cycle().take(1250) {
+                        socket.send_to(&[0], socket.local_addr().unwrap()).unwrap();
+                    }
+                });
+            }
+        });
+        let dropped = catch_up(&mut interface).unwrap().dropped;
+        assert_eq!(dropped, 0, "frames were dropped though the rings had room, in try {attempt}");
+        // This frees their slots.
+        interface.poll().unwrap();
+    }
+}
