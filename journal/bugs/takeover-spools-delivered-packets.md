@@ -11,7 +11,7 @@ That guess names a second way, found by reading. The old agent ended at the firs
 
 **Fix.** A successor sends that word once more, just before each hello. A replaced agent waits, for up to 15 s, until what its successor lacks is answered or every node has said farewell. A node sends its acks first.
 
-Then none of 56 such runs spooled. In 12 of them, at a load average over 100, the test's own sender fell 10 s behind and gave up, as it had before: fourteen tests need about twice what two cores give.
+Then none of 56 such runs spooled. In 12 of them, at a load average over 100, the test's own sender fell 10 s behind and gave up, as it had before. One test takes 5 CPU-seconds in its 20 s, and compilers shared those cores. A later 28 runs all passed.
 
 **Test.** `each_node_hears_from_when_a_successor_is_whole_before_it_hears_its_hello` and `a_replaced_agent_waits_for_the_nodes_that_may_yet_answer_what_its_successor_lacks`. The node's order has none.
 
