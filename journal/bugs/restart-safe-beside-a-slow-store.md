@@ -12,11 +12,11 @@ One slow store does not count, or every hiccup and every restart would withhold 
 The tester's script was run again on a development build. Both faults withhold the go-ahead, and with no fault it comes and nothing is late.
 
 Another tester, also a model, drained the slow node. It then got no copies, and was taken for quick 30 s later: records took 37 to 61 s. A node that lags as it is drained now keeps that verdict.
-One that turns slow only after its drain is still missed. So is one that was off for 35 s, for its first 20 s back: records then took 62 s.
+One that turns slow only after its drain is still missed. So was one that was off for 35 s, for its first 20 s back: records then took 62 s. A node that is down now keeps its verdict too.
 
 **Cost.** The go-ahead comes up to 30 s after such a fault has ended. Beside a drained node that lagged, it comes only once that is retired or active again.
 
-**Tests.** `no_restart_is_allowed_that_would_leave_commits_only_a_disk_that_they_go_around`, `a_node_lags_from_its_second_slow_spell_in_a_row_until_it_has_been_quick`, `a_node_that_is_drained_while_it_lags_goes_on_lagging`.
+**Tests.** `no_restart_is_allowed_that_would_leave_commits_only_a_disk_that_they_go_around`, `a_node_lags_from_its_second_slow_spell_in_a_row_until_it_has_been_quick`, `a_node_that_is_drained_while_it_lags_goes_on_lagging`, `a_node_that_was_off_for_a_while_lags_until_it_has_shown_otherwise`.
 
 ## Stores that start again
 

@@ -59,13 +59,7 @@ struct PrintedStatus {
     nodes: Vec<PrintedNode>,
     restart_obstacle: Option<String>,
     certificates: Vec<CertificateStatus>,
-    outcomes: PrintedOutcomes,
-    overdue_records: u64,
-}
-
-#[derive(Deserialize)]
-struct PrintedOutcomes {
-    outbox_wait_us: Option<u64>,
+    outbox_files: u64,
 }
 
 #[derive(Deserialize)]
@@ -87,7 +81,8 @@ impl PrintedStatus {
                 node.name
             )
         }));
-        if has_one_voter && (self.outcomes.outbox_wait_us.is_some() || self.overdue_records > 0) {
+        // Only an empty outbox shows that the sink has taken the last commit's files.
+        if has_one_voter && self.outbox_files > 0 {
             awaited.push("files wait for the sink, and the only voter would not come back without it".into());
         }
         // That the cluster stops meanwhile is part of this step. Every release names absent voters and copies before that.
@@ -253,8 +248,7 @@ mod tests {
                 nodes: (1..=4).map(node).collect(),
                 restart_obstacle: None,
                 certificates: Vec::new(),
-                outcomes: PrintedOutcomes { outbox_wait_us: None },
-                overdue_records: 0,
+                outbox_files: 0,
             },
             notes: vec![HoldNote {
                 tap: "a".into(),
@@ -313,7 +307,7 @@ mod tests {
     #[test]
     fn an_only_voter_may_not_stop_while_its_sink_is_away() {
         fn lose_sink(it: &mut Upgrade) {
-            it.status.outcomes = serde_json::from_str(r#"{"outbox_wait_us": 16000000}"#).unwrap();
+            it.status.outbox_files = 16;
         }
         assert_eq!(obstacle(UpgradeStep::StopNodes, lose_sink), "");
         let with_one_voter = |it: &mut Upgrade| {
@@ -321,10 +315,10 @@ mod tests {
             lose_sink(it);
         };
         assert!(obstacle(UpgradeStep::StopNodes, with_one_voter).contains("wait for the sink"));
+        assert_eq!(obstacle(UpgradeStep::StopNodes, |it| it.status.nodes.truncate(1)), "");
     }
 
     #[test]
-    #[should_panic(expected = "it is called safe")]
     fn nor_may_it_in_the_first_seconds_of_an_outage() {
         let status = r#"{"certificates": [], "overdue_records": 0, "outcomes": {}, "ready": true, "shards": 8, "committed_us": 0, "taps": [], "outbox_files": 7,
             "nodes": [{"name": "n1", "voter": true, "up": true}]}"#;

@@ -15,7 +15,6 @@ use std::collections::{BTreeSet, VecDeque};
 use crosstap_export::EarlierCommit;
 use crosstap_export::layout::RecordPath;
 use crosstap_protocol::ids::{CommitId, CommitRange, NodeId, ShardId};
-use crosstap_protocol::status::Membership;
 use crosstap_timing::{CaptureTime, Micros, RETRY, SteadyTime, WallTime};
 use in_flight::InFlight;
 pub(crate) use timer::CommitTimer;
@@ -109,8 +108,7 @@ impl Commits {
         start: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) -> Option<Vec<Commit>> {
         self.in_flight.iter_mut().for_each(|commit| commit.store(cx, &mut self.slow_disks, &start));
-        let is_draining = |node| cx.cluster.member(node).membership == Membership::Draining;
-        self.laggards.note(&self.slow_disks, is_draining, cx.now);
+        self.laggards.note(&self.slow_disks, &cx.cluster.members, cx.now);
         let (mut ready, mut deltas) = (Vec::new(), 0);
         for commit in self.in_flight.iter().map_while(InFlight::stored) {
             deltas += commit.shards.len();

@@ -3,11 +3,14 @@
 //! Commits go around such a node, so it makes nothing late until another is taken away.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::status::Membership;
 use crosstap_timing::{Micros, SteadyTime};
 
 use super::replicate::{SLOW_DISK, SlowDisks};
+use crate::state::Member;
 
 /// How soon a disk is tried again and found slow, once it is no longer the last choice.
 const RETRIED_WITHIN: Micros = Micros::from_secs(10);
@@ -17,9 +20,10 @@ const RETRIED_WITHIN: Micros = Micros::from_secs(10);
 pub(crate) struct Laggards(BTreeMap<NodeId, (SteadyTime, SteadyTime)>);
 
 impl Laggards {
-    /// A node that `is_spared` gets no copies while others can take them, so it cannot show that it has recovered.
-    pub fn note(&mut self, slow_disks: &SlowDisks, is_spared: impl Fn(NodeId) -> bool, now: SteadyTime) {
-        let spared = self.at(now).into_iter().filter(|&node| is_spared(node));
+    /// A node that is down or draining gets no copies, so it cannot show that it has recovered.
+    pub fn note(&mut self, slow_disks: &SlowDisks, members: &[Arc<Member>], now: SteadyTime) {
+        let is_spared = |member: &Member| !member.up || member.membership == Membership::Draining;
+        let spared = self.at(now).into_iter().filter(|node| is_spared(&members[node.index()]));
         let spared = SlowDisks::from_iter(spared.map(|node| (node, now + SLOW_DISK)));
         for (&node, &until) in slow_disks.iter().chain(&spared) {
             let (first, latest) = self.0.entry(node).or_insert((until, until));
@@ -41,6 +45,15 @@ impl Laggards {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::state::ClusterState;
+
+    /// Two nodes that are up and active, unless a `change` to the second says otherwise.
+    fn members(change: impl FnOnce(&mut Member)) -> Vec<Arc<Member>> {
+        let mut member = Member { up: true, ..(*ClusterState::sample(&[]).members[0]).clone() };
+        let first = Arc::new(member.clone());
+        change(&mut member);
+        vec![first, Arc::new(member)]
+    }
 
     #[test]
     fn a_node_lags_from_its_second_slow_spell_in_a_row_until_it_has_been_quick() {
@@ -48,7 +61,7 @@ mod tests {
         let lagging = (0..200).filter(|&second| {
             let now = SteadyTime::from_secs(second);
             if [0, 1, 2, 60, 81, 104, 150].contains(&second) {
-                laggards.note(&SlowDisks::from([(NodeId(1), now + SLOW_DISK)]), |_| false, now);
+                laggards.note(&SlowDisks::from([(NodeId(1), now + SLOW_DISK)]), &members(|_| {}), now);
             }
             laggards.at(now) == [NodeId(1)]
         });
@@ -56,13 +69,23 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it passes for quick")]
     fn a_node_that_was_off_for_a_while_lags_until_it_has_shown_otherwise() {
-        let mut laggards = Laggards::default();
-        for now in [0, 21].map(SteadyTime::from_secs) {
-            laggards.note(&SlowDisks::from([(NodeId(1), now + SLOW_DISK)]), |_| false, now);
-        }
-        assert!(laggards.at(SteadyTime::from_secs(60)) == [NodeId(1)], "it passes for quick");
+        let (mut laggards, mut slow_disks) = (Laggards::default(), SlowDisks::new());
+        let lagging = (0..200).filter(|&second| {
+            let now = SteadyTime::from_secs(second);
+            slow_disks.extend([0, 21].contains(&second).then_some((NodeId(1), now + SLOW_DISK)));
+            laggards.note(&slow_disks, &members(|own| own.up = !(25..60).contains(&second)), now);
+            laggards.at(now) == [NodeId(1)]
+        });
+        assert_eq!(Vec::from_iter(lagging), Vec::from_iter(21..89));
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for quick")]
+    fn a_node_that_has_only_just_turned_slow_lags() {
+        let (mut laggards, now) = (Laggards::default(), SteadyTime::ZERO);
+        laggards.note(&SlowDisks::from([(NodeId(1), now + SLOW_DISK)]), &members(|_| {}), now);
+        assert!(laggards.at(SteadyTime::from_secs(10)) == [NodeId(1)], "it passes for quick");
     }
 
     #[test]
@@ -72,7 +95,8 @@ mod tests {
             for second in 0..200 {
                 let now = SteadyTime::from_secs(second);
                 slow_disks.extend([0, 21].contains(&second).then_some((NodeId(1), now + SLOW_DISK)));
-                laggards.note(&slow_disks, |_| second >= drained_at, now);
+                let membership = if second >= drained_at { Membership::Draining } else { Membership::Active };
+                laggards.note(&slow_disks, &members(|own| own.membership = membership), now);
             }
             assert_eq!(laggards.at(SteadyTime::from_secs(200)) == [NodeId(1)], lags, "{drained_at}");
         }
