@@ -23,3 +23,13 @@ After a shorter outage, a tap has its usual 5 s from the nodes' start. A node kn
 ## An agent that comes later still
 
 Its tap is given up, and its files go to the spool. The shards have exported the outage by then, marked `tap_gap`.
+
+**The attempt** let the shards go on after `max-lag`, but gave the tap up only 5 minutes after the return, so that its outage stayed owed. It was simulated with three taps, 150 packets a second, an outage of 60 s, and an agent 60 s after the nodes.
+
+| | The outage's packets | Records | If the agent never comes |
+|---|---|---|---|
+| As it is | Spooled | 848, all partial | Given up 31 s after the return, with a `max-lag` of 30 s |
+| The attempt | Counted late | 970, all partial | Not given up in the run's remaining 80 s |
+
+So it works at that size, and every promise that the simulator checks held. It was not kept, for two reasons. It only moves the line, which `max-lag` does too. And while a tap owes time, shards remember every connection that
+closes: at 3 M a second that is 900 M in 5 minutes, beside 40 M open ones, for a tap that may be gone for good. What that does to a node's budget was not measured. A debt that lasts as long as memory allows is still to be tried.

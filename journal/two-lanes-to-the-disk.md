@@ -30,3 +30,4 @@ random order with the other threads'. Between any two, a folder or a file may fa
 It does not kill within one write, whose file has its name only once it is whole.
 
 It [found a loss](bugs/later-note-vouches-for-unspooled-slices.md) that neither the review nor the simulator had, whose spool takes no time.
+The first fix passed 60 seeds and failed later ones. It now also covers files that an agent has yet to list or is still writing, and 3,000 seeds pass.

@@ -21,6 +21,8 @@ pub(super) struct ShardQueue {
     pub away: Spans,
     /// What is away before this is not waited for.
     skips_until: CaptureTime,
+    /// While this is set, a new slice waits until all before it are answered.
+    pub holds_back: bool,
     pub gaps: Spans,
     /// The time before this is that of earlier agents. It has `inherited_gaps` in place of `gaps`.
     inherited_until: CaptureTime,
@@ -121,8 +123,16 @@ impl ShardQueue {
             .map(|span| span.start)
     }
 
+    /// Whether its next step has to be read first, or is left for the disk to take.
     pub fn awaits_disk(&self) -> bool {
+        let is_new = || self.is_unsent(self.sent) && self.slice_at(self.sent).is_some() && !self.is_paused();
         self.next_away() == Some(self.sent)
+            || (self.holds_back && self.oldest() < Some(self.sent) && is_new())
+    }
+
+    /// The cost of the slices that a node may have seen, which cannot leave memory.
+    pub fn sent_bytes(&self) -> u64 {
+        self.held.range(..self.index_from(self.ever_sent)).map(|(_, slice)| cost_bytes(slice)).sum()
     }
 
     /// Earlier agents have captured the time before `until`, and all packets of the part that is `sound`.

@@ -25,6 +25,8 @@ pub struct Shard {
 #[derive(Default)]
 pub struct Cluster {
     is_down: bool,
+    /// It takes slices, and commits none.
+    pub is_stuck: bool,
     /// Raised whenever the tap has to send again what has no answer.
     version: u64,
     /// The feed and the version of the present link.
@@ -42,7 +44,7 @@ impl Cluster {
     }
 
     pub fn start(&mut self) {
-        self.is_down = false;
+        (self.is_down, self.is_stuck) = (false, false);
     }
 
     pub fn give_up(&mut self, before: CaptureTime) {
@@ -78,7 +80,7 @@ impl Cluster {
     }
 
     pub fn commit(&mut self, buffer: &mut TapBuffer, feed: u64, now: SteadyTime) {
-        if !self.is_down && self.link == Some((feed, self.version)) {
+        if !(self.is_down || self.is_stuck) && self.link == Some((feed, self.version)) {
             self.shards = self.open.clone();
             self.answer(buffer, feed, now);
         }

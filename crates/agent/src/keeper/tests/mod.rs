@@ -77,6 +77,16 @@ fn a_write_or_a_release_that_hangs_holds_up_no_read() {
 }
 
 #[test]
+fn nodes_that_take_batches_and_answer_none_overflow_no_buffer() {
+    let mut rig = Rig::new(false);
+    rig.run(5 * SECOND);
+    rig.cluster.is_stuck = true;
+    rig.run(90 * SECOND);
+    rig.cluster.start();
+    assert_eq!(rig.finish().uncounted, []);
+}
+
+#[test]
 fn a_store_is_failing_only_while_it_refuses_a_batch_that_needs_it() {
     let mut rig = Rig::new(false);
     rig.run(5 * SECOND);
@@ -147,6 +157,7 @@ fn play(seed: u64) {
             16..19 => rig.pace(lane, rng.random_range(1..4) * SECOND),
             19..21 => rig.pace(lane, rng.random_range(10..40) * SECOND),
             21..26 => rig.mend(),
+            26 => rig.cluster.is_stuck = true,
             _ => {}
         }
     }

@@ -35,6 +35,8 @@ const PASSES_KEPT: usize = 1 << 14;
 const LAG_SAMPLES: u64 = 32;
 /// The most that a tap is allowed for its source's delay.
 const MAX_SOURCE_DELAY: Micros = Micros::from_secs(3);
+/// The most that a stalled one is allowed for having held its watermark before.
+const MAX_HOLD: Micros = Micros::from_secs(4);
 
 pub(crate) struct LagTracker {
     max_lag: Micros,
@@ -103,6 +105,8 @@ pub(crate) struct TapLag {
     is_given_up: bool,
     /// How long the last heartbeat waited for this node's pause to end. The tap may have gone on meanwhile.
     paused: Micros,
+    /// For how long the agent had held its watermark when it last fell silent, if that has not moved since.
+    held: Micros,
     transit: Transit,
     /// When a tap that has shown no watermark was first missed. It is not in capture time, because the present
     /// leaps when a node that started from an old position first hears another tap.
@@ -139,6 +143,13 @@ impl TapLag {
             .then_some(heard.max(tap.given_up).max(tap.from))
     }
 
+    /// An agent holds its watermark while it judges a silence of its link. That takes nothing off a stall's `max-lag`.
+    fn held(&self, now: SteadyTime, step: Micros) -> Micros {
+        let own = self.watermark.filter(|_| now - self.heard_at > SILENT);
+        let held = own.map_or(Micros::ZERO, |own| self.heard_at.saturating_since(own.at + step.min(RUN_ON)));
+        self.held.max(held.min(MAX_HOLD))
+    }
+
     fn is_back(&self, present: CaptureTime, now: SteadyTime, step: Micros, max_lag: Micros) -> bool {
         now - self.heard_at <= SILENT
             && self.watermark().is_some()
@@ -158,7 +169,7 @@ impl TapLag {
                 // An agent that is back may need that long to move its watermark. One that stays silent gets no more time.
                 let waking = if now - self.heard_at <= SILENT { delay } else { Micros::ZERO };
                 let stopped_at = self.heard_at.min(own.at + step.min(RUN_ON) + waking);
-                trails.max(now - stopped_at)
+                trails.max(now - stopped_at).saturating_sub(self.held(now, step))
             }
             None => match self.awaited_from {
                 Some(from) => present.saturating_since(from + step.min(RUN_ON)),
@@ -241,7 +252,9 @@ impl LagTracker {
         let lag = &mut self.taps[usize::from(tap)];
         let capture = beat.watermark;
         let transit = beat.clock.map_or(Micros::ZERO, |sample| lag.transit.handle_sample(sample, now));
+        lag.held = lag.held(now, self.step);
         if capture > CaptureTime::ZERO && lag.watermark.is_none_or(|known| known.capture != capture) {
+            lag.held = Micros::ZERO;
             lag.watermark = is_live.then_some(HeardTime { capture, at: now });
         }
         lag.holds.handle_heartbeat(cluster, &cluster.taps[usize::from(tap)], &mut beat, transit, now);

@@ -73,6 +73,8 @@ pub(super) struct Disk {
     /// Writes and releases take turns.
     writes_next: bool,
     write_retry_at: SteadyTime,
+    /// As all shards' queues have it.
+    holds_back: bool,
     is_flushing: bool,
 }
 

@@ -5,11 +5,12 @@
 //! | over a quarter full | Written slices leave it, the newest first, unless they are about to be sent |
 //! | over half | Only the very next step of each shard stays, and is read only once all before it is answered |
 //!
-//! A slice that has been sent stays until its answer. So one that the disk loses is in no record.
+//! A slice that has been sent stays until its answer. So one that the disk loses is in no record. Once overdue ones fill half of
+//! the memory, a shard is sent no more until it answers.
 
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
-use super::{BatchId, BatchRead, HUNG_AFTER, RETRY_AFTER, ReadFault, ReadJob, Reading};
+use super::{BatchId, BatchRead, HUNG_AFTER, RETRY_AFTER, ReadFault, ReadJob, Reading, WRITE_AFTER};
 use crate::ids::ShardId;
 use crate::tap_buffer::{AckStatus, ShardQueue, TapBuffer, cost_bytes};
 
@@ -39,6 +40,19 @@ impl TapBuffer {
                 self.disk.resident.remove(&to);
             }
             before = to;
+        }
+    }
+
+    /// Call it after a batch and after acks.
+    pub(in crate::tap_buffer) fn review_window(&mut self) {
+        let is_overdue =
+            |queue: &ShardQueue| queue.oldest().is_some_and(|oldest| oldest + WRITE_AFTER < self.captured);
+        let holds_back = self.disk.usage.waits
+            && self.is_memory_short()
+            && self.queues.iter().filter(|queue| is_overdue(queue)).map(ShardQueue::sent_bytes).sum::<u64>()
+                > self.capacity.bytes / 2;
+        if std::mem::replace(&mut self.disk.holds_back, holds_back) != holds_back {
+            self.queues.iter_mut().for_each(|queue| queue.holds_back = holds_back);
         }
     }
 

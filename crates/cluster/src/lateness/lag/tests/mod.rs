@@ -413,17 +413,17 @@ fn a_tap_whose_source_makes_it_trail_is_waited_for_as_long_as_any_other_and_no_l
     }
 }
 
-/// Waiting longer would cut the busy connections of every other tap.
 #[test]
-fn the_time_for_which_a_tap_has_judged_a_silence_counts_against_max_lag() {
+fn a_stalled_agent_has_max_lag_and_no_more_whether_or_not_it_was_judging_a_silence() {
     assert_eq!(vote_after_hold_and_pause_ms(Micros::ZERO, 0, 3000, 20_000), None);
     let patience_ms = |held_ms| vote_after_hold_and_pause_ms(Micros::ZERO, 0, held_ms, 60_000).unwrap();
-    assert!((2000..=4000).contains(&(patience_ms(0) - patience_ms(3000))));
+    for held_ms in [0, 1000, 3000] {
+        assert!((29_000..=30_250).contains(&patience_ms(held_ms)), "{held_ms}: {}", patience_ms(held_ms));
+    }
+    assert!(patience_ms(15_000) <= 21_000, "a watermark that is stuck passes for a silence");
 }
 
-/// The price of the test above. See journal/admitted-limits.md.
 #[test]
-#[should_panic(expected = "it is given up on within max-lag")]
 fn an_agent_that_is_paused_while_it_judges_a_silence_is_waited_for_until_max_lag() {
     let vote = |held_ms| vote_after_hold_and_pause_ms(Micros::ZERO, 0, held_ms, 27_500);
     assert_eq!(vote(0), None);
