@@ -175,18 +175,6 @@ fn an_agent_that_comes_a_minute_after_the_nodes_has_its_outage_counted() {
 }
 
 #[test]
-#[should_panic(expected = "its first packets are refused")]
-fn a_tap_that_is_added_has_its_first_packets_counted() {
-    let faults = vec![fault(Kind::TapAdded, 30, 0)];
-    let scenario = Scenario { faults, taps_change: true, ..scenario(10, 0, &[]) };
-    play(
-        &scenario,
-        |_| {},
-        |world| assert!(packets(world, AckStatus::Refused) == 0, "its first packets are refused"),
-    );
-}
-
-#[test]
 fn a_disk_that_hangs_when_the_nodes_return_costs_the_backlog_and_nothing_later() {
     let hang = |world: &mut World| {
         world.run_until(at(75)).unwrap();

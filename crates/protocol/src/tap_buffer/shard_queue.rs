@@ -54,6 +54,8 @@ pub(super) struct ShardQueue {
     refused: Spans,
     /// As its owner last said.
     pub tier: Tier,
+    /// If it has ever been paused, the time that it had passed may have been refused to the predecessor too.
+    pub was_paused: bool,
 }
 
 pub(super) fn cost_bytes(slice: &Slice) -> u64 {
@@ -173,6 +175,7 @@ impl ShardQueue {
     /// Returns whether the shard now goes to `node`, which must be sent every slice that has no ack.
     pub fn handle_ack(&mut self, node: usize, ack: ShardAck) -> bool {
         let ShardAck { assigned_version, committed, refused, tier, .. } = ack;
+        self.was_paused |= tier == Tier::Paused;
         // An ack reports only what is committed, so it holds even if it comes from a former owner.
         if committed >= self.committed {
             (self.committed, self.refused) = (committed, refused);
@@ -222,11 +225,12 @@ impl ShardQueue {
         let is_before_meeting = is_refused
             && self.refused.within(CaptureTime::ZERO..step_start + MICROSECOND).next()
                 == Some(CaptureTime::ZERO..step_start + MICROSECOND);
+        let is_delivered = is_before_meeting && !self.was_paused;
         // Its own agent has sent it, and did not live to hear the answer.
-        if is_before_meeting && (fed_from..self.inherited_until).contains(&step_start) {
+        if is_delivered && (fed_from..self.inherited_until).contains(&step_start) {
             return Some(Ack { status: AckStatus::Overlap, is_doubtful: true, ..ack });
         }
-        if is_before_meeting && step_start >= overlap_from {
+        if is_delivered && step_start >= overlap_from {
             return Some(Ack { status: AckStatus::Overlap, ..ack });
         }
         Some(Ack {

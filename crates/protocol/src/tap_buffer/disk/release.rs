@@ -135,9 +135,11 @@ impl TapBuffer {
             Ok(BatchRead { slices, damaged, failed }) => {
                 let (step_start, is_doubtful) =
                     (self.step_of(stray.release.id.to - MICROSECOND), stray.is_doubtful);
-                let status = if is_doubtful { AckStatus::Overlap } else { AckStatus::Dropped };
-                let acks = slices.into_iter().map(|slice| Ack { step_start, slice, status, is_doubtful });
-                self.acks.extend(acks);
+                for slice in slices {
+                    let is_overlap = is_doubtful && !self.queues[usize::from(slice.shard)].was_paused;
+                    let status = if is_overlap { AckStatus::Overlap } else { AckStatus::Dropped };
+                    self.acks.push_back(Ack { step_start, slice, status, is_doubtful });
+                }
                 stray.release.is_damaged |= !damaged.is_empty();
                 stray.shards = failed.into_iter().map(|(shard, _)| shard).collect();
             }

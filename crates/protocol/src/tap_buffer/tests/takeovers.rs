@@ -54,6 +54,22 @@ fn a_successor_says_no_hello_until_the_shards_have_committed_its_first_whole_bat
 }
 
 #[test]
+fn what_a_paused_shard_has_passed_is_spooled_and_not_left_to_the_predecessor() {
+    let answers = |tier| {
+        let buffer = &mut successor();
+        assert!(may_take_over_after(buffer, 0, running(12)));
+        buffer.take_over();
+        buffer.hear(0, welcome(true));
+        let (committed, refused) = (at(13), Spans::before(at(13)));
+        let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed, refused, tier };
+        buffer.hear(0, ToTap::ShardAcks(vec![ack]));
+        Vec::from_iter(std::iter::from_fn(|| buffer.poll_ack()).map(|ack| (ack.status, ack.is_doubtful)))
+    };
+    assert_eq!(answers(Tier::Prompt), [(AckStatus::Overlap, false); 3]);
+    assert_eq!(answers(Tier::Paused), [(AckStatus::Refused, true); 3]);
+}
+
+#[test]
 fn a_successor_that_has_sealed_only_the_steps_before_its_start_waits() {
     let buffer = &mut tap(true);
     buffer.hold(HOST);
