@@ -1,12 +1,12 @@
 //! Writes digests, and replaces those whose minutes have gained or lost files.
 //!
 //! Readers check that a digest was made of the files that are there, but do not audit its minutes. So one is made only of
-//! minutes in which nothing is wrong.
+//! minutes in which nothing is wrong, be they empty, and is audited again in every round: what shows a loss can come later.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crosstap_export::layout::{SUMMARIES, minute_folder};
+use crosstap_export::layout::{SUMMARIES, USUAL_SPAN_MINUTES, minute_folder};
 use crosstap_export::summary::{DigestBuilder, Wanted};
 
 use crate::digests::{DigestSpan, LENGTHS, SHORT_RANGE, list_day, list_notes};
@@ -37,17 +37,18 @@ impl Digester {
         if find_span(sink, 0..recent, WalkOrder::OldestFirst).await?.is_none() {
             return Ok(());
         }
+        let due = first_auditable(sink).await?..end;
         self.reached = self.reached.clamp(recent, end);
         for _ in 0..NEW_SPANS_PER_STEP {
             let Some(span) = find_span(sink, self.reached..end, WalkOrder::OldestFirst).await? else { break };
             self.reached = span.minutes().end;
-            renew(sink, span, end).await?;
+            renew(sink, span, &due).await?;
         }
         for (round, first) in self.rounds.iter_mut().zip([recent, 0]) {
             let span = find_span(sink, first..(*round).clamp(first, end), WalkOrder::NewestFirst).await?;
             *round = span.map_or(end, |span| span.minutes().start);
             if let Some(span) = span {
-                renew(sink, span, end).await?;
+                renew(sink, span, &due).await?;
             }
         }
         Ok(())
@@ -64,9 +65,17 @@ pub async fn digest_all(sink: &Sink, settled: u64) -> Result<(), SinkError> {
     }
     while let Some(span) = find_span(sink, reached..end, WalkOrder::OldestFirst).await? {
         reached = span.minutes().end;
-        renew(sink, span, end).await?;
+        renew(sink, span, &(0..end)).await?;
     }
     Ok(())
+}
+
+/// An audit cannot tell what a sink's oldest end lacks. If the cluster has moved here, the files before it may yet be copied in.
+async fn first_auditable(sink: &Sink) -> Result<u64, SinkError> {
+    let mut walk = MinuteWalk::new(sink, SUMMARIES, 0..u64::MAX, WalkOrder::OldestFirst);
+    let Some(oldest) = walk.next_with_files().await? else { return Ok(u64::MAX) };
+    let has_expired_to_there = Expired::read(sink).await?.before(FileKind::Summaries) >= Some(oldest);
+    Ok(if has_expired_to_there { oldest } else { oldest + USUAL_SPAN_MINUTES })
 }
 
 /// The shortest span around the first of these minutes that has a folder.
@@ -79,13 +88,14 @@ async fn find_span(
     Ok(minute.map(|minute| DigestSpan::around(minute, LENGTHS[0])))
 }
 
-/// Renews the digest of a shortest span, and those of the longer ones around it that are over by `end`.
-async fn renew(sink: &Sink, shortest: DigestSpan, end: u64) -> Result<(), SinkError> {
+/// Renews the digest of a shortest span, and those of the longer ones around it that lie within `due`.
+async fn renew(sink: &Sink, shortest: DigestSpan, due: &Range<u64>) -> Result<(), SinkError> {
     let minute = shortest.minutes().start;
     let mut day = Day { sink, digests: list_day(sink, minute).await? };
     // Retention would delete a digest that begins earlier.
     let first_kept = Expired::read(sink).await?.before(FileKind::Summaries).unwrap_or(0);
-    let is_due = |span: DigestSpan| first_kept <= span.minutes().start && span.minutes().end <= end;
+    let is_due =
+        |span: DigestSpan| first_kept.max(due.start) <= span.minutes().start && span.minutes().end <= due.end;
     // The stamp is taken first, so that it cannot stand for a change that the listing has missed.
     let stamp = stamps_of(sink, vec![shortest.minutes()]).await?.and_then(|mut stamps| stamps.pop());
     let path = if is_due(shortest) { day.make_of_minutes(shortest).await? } else { None };
@@ -122,13 +132,11 @@ impl Day<'_> {
     async fn make_of_minutes(&self, span: DigestSpan) -> Result<Option<String>, SinkError> {
         let (minutes, sources) = self.list_minutes(span).await?;
         let path = span.path_for(&sources);
+        if minutes.is_empty() || !self.is_sound(span).await? {
+            return Ok(None);
+        }
         if self.paths(span).contains(&path) {
             return Ok(Some(path));
-        }
-        if minutes.is_empty()
-            || !inspect(self.sink, span.minutes(), FileKind::Summaries).await?.problems.is_empty()
-        {
-            return Ok(None);
         }
         let mut builder = DigestBuilder::default();
         for minute in minutes {
@@ -139,6 +147,10 @@ impl Day<'_> {
             builder = off_thread(move || builder.with_minute(minute, summary)).await;
         }
         self.put(path, builder, async { Ok(self.list_minutes(span).await?.1 == sources) }).await
+    }
+
+    async fn is_sound(&self, span: DigestSpan) -> Result<bool, SinkError> {
+        Ok(inspect(self.sink, span.minutes(), FileKind::Summaries).await?.problems.is_empty())
     }
 
     /// The minutes that have files, and those files.
@@ -153,13 +165,20 @@ impl Day<'_> {
     }
 
     async fn make_of_digests(&self, span: DigestSpan, part_length: u64) -> Result<Option<String>, SinkError> {
-        let mut sources = Vec::new();
+        let (mut sources, mut empty) = (Vec::new(), Vec::new());
         for start in span.minutes().step_by(part_length as usize) {
             let part = DigestSpan::around(start, part_length);
             match self.paths(part) {
                 [path] => sources.push(path.clone()),
-                [] if find_span(self.sink, part.minutes(), WalkOrder::OldestFirst).await?.is_none() => {}
+                [] if find_span(self.sink, part.minutes(), WalkOrder::OldestFirst).await?.is_none() => {
+                    empty.push(part)
+                }
                 _ => return Ok(None),
+            }
+        }
+        for part in empty {
+            if !self.is_sound(part).await? {
+                return Ok(None);
             }
         }
         let path = span.path_for(&sources);

@@ -3,13 +3,13 @@
 use std::net::Ipv4Addr;
 
 use clap::ValueEnum;
-use crosstap_export::layout::{abandoned_path, minute_of, summary_minute};
+use crosstap_export::layout::{RECORDS, SUMMARIES, abandoned_path, minute_of, summary_minute};
 use crosstap_export::summary::{MinuteDrops, PausedShard, drops_file};
-use crosstap_export::{Exporter, TapHealth, health_file, seal};
+use crosstap_export::{Exporter, FileCounts, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Passage, Record, TrackerOutput};
 use crosstap_report::text::Value;
 use crosstap_report::{ReportKind, ReportTable, report};
-use crosstap_sink::{Digester, digest_all, note_misdated, roll_up, stretches, withdraw_digests};
+use crosstap_sink::{Digester, digest_all, note_misdated, open_page, roll_up, stretches, withdraw_digests};
 use crosstap_testkit::PushWhole;
 use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, MINUTE, SECOND};
 
@@ -108,9 +108,79 @@ async fn digests_change_no_answer_even_when_they_are_damaged() {
     assert_eq!(report(&fixture.sink, ReportKind::Asymmetry, &options("")).await.unwrap(), expected[0]);
 }
 
+/// A cluster digests no span at its sink's oldest end.
+async fn begin_a_day_earlier(fixture: &Fixture) {
+    fixture.publish(&[health_file("first", START - 1440 * MINUTE, &[])]).await;
+}
+
+async fn digest_as_a_leader(fixture: &Fixture) {
+    let mut digester = Digester::default();
+    for _ in 0..8 {
+        digester.step(&fixture.sink, minute_of(START) + 2000).await.unwrap();
+    }
+}
+
+/// Deletes the files of `minutes` after 08:00, and returns the page of counts that shows their loss.
+async fn lose(fixture: &Fixture, minutes: std::ops::Range<u64>) -> crosstap_export::ExportFile {
+    let mut counts = FileCounts::default();
+    for minute in minutes {
+        for root in [RECORDS, SUMMARIES] {
+            let folder = crosstap_export::layout::minute_folder(root, minute_of(START) + minute);
+            fixture.sink.list(&folder).await.unwrap().iter().for_each(|path| counts.add_file(path));
+            std::fs::remove_dir_all(fixture.sink.location(&folder)).unwrap();
+        }
+    }
+    open_page("n1", 0, &counts)
+}
+
+async fn long_report_names_a_loss(fixture: &Fixture) -> bool {
+    let table = report(&fixture.sink, ReportKind::Loss, &options("--by total")).await.unwrap();
+    !table.problems.is_empty()
+}
+
+#[tokio::test]
+async fn no_digest_hides_a_part_that_has_lost_all_its_files() {
+    let fixture = morning().await;
+    begin_a_day_earlier(&fixture).await;
+    fixture.publish(&[lose(&fixture, 10..20).await]).await;
+    assert!(long_report_names_a_loss(&fixture).await);
+    digest_as_a_leader(&fixture).await;
+    assert!(long_report_names_a_loss(&fixture).await && !digests(&fixture).await.is_empty());
+}
+
+#[tokio::test]
+async fn no_digest_hides_what_has_yet_to_be_copied_into_a_new_sink() {
+    let fixture = morning().await;
+    let old_counts = lose(&fixture, 0..5).await;
+    digest_as_a_leader(&fixture).await;
+    begin_a_day_earlier(&fixture).await;
+    fixture.publish(&[old_counts]).await;
+    assert!(long_report_names_a_loss(&fixture).await && !digests(&fixture).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_digest_is_withdrawn_if_a_loss_shows_only_after_it_was_made() {
+    let fixture = morning().await;
+    begin_a_day_earlier(&fixture).await;
+    let counts = lose(&fixture, 12..15).await;
+    digest_all(&fixture.sink, u64::MAX).await.unwrap();
+    fixture.publish(&[counts]).await;
+    digest_as_a_leader(&fixture).await;
+    assert!(long_report_names_a_loss(&fixture).await);
+}
+
+#[tokio::test]
+async fn a_leader_digests_the_whole_of_a_sound_day_with_empty_hours() {
+    let fixture = morning().await;
+    begin_a_day_earlier(&fixture).await;
+    digest_as_a_leader(&fixture).await;
+    assert_eq!(digests(&fixture).await.len(), 5 + 2 + 2 + 1);
+}
+
 #[tokio::test]
 async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
     let (fixture, mut digester) = (morning().await, Digester::default());
+    begin_a_day_earlier(&fixture).await;
     let mut go_round = async || {
         for _ in 0..7 {
             digester.step(&fixture.sink, minute_of(START) + 2000).await.unwrap();
