@@ -102,7 +102,7 @@ pub enum Admin {
         declared: Vec<TapSpec>,
         feeds: Vec<(String, u64)>,
     },
-    /// Says that the sources which are silent at these taps are gone for good, so that their silence is no gap.
+    /// As `ForgetMirrorsAt`, without a date. Only logs of earlier releases hold it.
     ForgetMirrors(Vec<String>),
     /// As `MoveSink`, although the old sink cannot be told that it is left.
     MoveFromLostSink {
@@ -111,6 +111,12 @@ pub enum Admin {
     },
     /// Keeps every object on so many disks.
     SetCopies(u8),
+    /// Says that the sources which are silent at these taps are gone for good, so that their silence is no gap.
+    ForgetMirrorsAt {
+        names: Vec<String>,
+        /// The operator's clock, in Unix seconds. It ranks the order above those that a restored cluster has lost.
+        at_s: u32,
+    },
 }
 
 impl Admin {

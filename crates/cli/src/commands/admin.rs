@@ -191,7 +191,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             names.iter().for_each(|name| println!("Tap {name} is retired."));
         }
         Action::ForgetMirrors { taps } => {
-            client.change(Admin::ForgetMirrors(taps.clone())).await?;
+            let at_s = u32::try_from(crosstap_host::clock::wall_time().since_zero().as_secs())
+                .context("this host's clock is past the year 2106")?;
+            client.change(Admin::ForgetMirrorsAt { names: taps.clone(), at_s }).await?;
             taps.iter()
                 .for_each(|name| println!("Tap {name} no longer expects the sources that are silent."));
         }

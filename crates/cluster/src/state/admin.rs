@@ -68,7 +68,10 @@ impl ClusterState {
             Admin::RetireTap(name) | Admin::RetireTapAt { name, .. } => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
-            Admin::RetireTaps(names) | Admin::RetireTapsAt { names, .. } | Admin::ForgetMirrors(names) => {
+            Admin::RetireTaps(names)
+            | Admin::RetireTapsAt { names, .. }
+            | Admin::ForgetMirrors(names)
+            | Admin::ForgetMirrorsAt { names, .. } => {
                 let unknown = names.iter().find(|name| self.tap_named(name).is_none());
                 unknown.map(|name| format!("there is no tap {name}"))
             }
@@ -136,11 +139,8 @@ impl ClusterState {
             Admin::RetireTapAt { name, at } => self.retire_tap_at(name, *at),
             Admin::RetireTaps(names) => names.iter().for_each(|name| self.retire_tap(name)),
             Admin::RetireTapsAt { names, at } => names.iter().for_each(|name| self.retire_tap_at(name, *at)),
-            Admin::ForgetMirrors(names) => {
-                for id in Vec::from_iter(names.iter().filter_map(|name| self.tap_named(name))) {
-                    self.tap_mut(id).forget_mirrors();
-                }
-            }
+            Admin::ForgetMirrors(names) => self.forget_mirrors(names, 0),
+            Admin::ForgetMirrorsAt { names, at_s } => self.forget_mirrors(names, *at_s),
             Admin::ResumeShards => self.resume_shards(),
             Admin::ResetTime(specs) => {
                 // A file's feed has the same id whenever it is sent. A live agent that may still run stays out.
@@ -293,6 +293,12 @@ impl ClusterState {
         self.retire_tap(name);
         let tap = self.tap_mut(id);
         tap.given_up = tap.given_up.max(missing_until);
+    }
+
+    fn forget_mirrors(&mut self, names: &[String], at_s: u32) {
+        for id in Vec::from_iter(names.iter().filter_map(|name| self.tap_named(name))) {
+            self.tap_mut(id).forget_mirrors(at_s);
+        }
     }
 
     fn retire_tap(&mut self, name: &str) {

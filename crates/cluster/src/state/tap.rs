@@ -95,9 +95,11 @@ impl Tap {
         }
     }
 
-    pub(super) fn forget_mirrors(&mut self) {
-        self.busy = BusySources { forgotten: self.busy.forgotten + 1, ..BusySources::default() };
-        self.busy_revision += 1;
+    /// Agents obey only numbers above all that they have heard, also before a restore. So both leap to the order's time.
+    pub(super) fn forget_mirrors(&mut self, at_s: u32) {
+        let forgotten = self.busy.forgotten.saturating_add(1).max(at_s);
+        self.busy = BusySources { forgotten, ..BusySources::default() };
+        self.busy_revision = (self.busy_revision + 1).max(at_s.into());
     }
 
     pub(super) fn fence_feed(&mut self) {

@@ -327,3 +327,18 @@ fn the_last_minutes_of_an_abandoned_shard_stay_until_they_are_marked() {
     cluster.apply(&Command::Marked { minutes: [1, 7].into() });
     assert_eq!(cluster.abandoned_minutes, [2].into());
 }
+
+#[test]
+fn an_order_to_forget_mirrors_outranks_those_that_a_restore_has_taken_back() {
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(10)]);
+    let mut restored = cluster.clone();
+    let forget = |cluster: &mut ClusterState, at_s| {
+        cluster.administer_now(Admin::ForgetMirrorsAt { names: vec!["t".into()], at_s });
+        (cluster.taps[0].busy.forgotten, cluster.taps[0].busy_revision)
+    };
+    let outranks = |new: (u32, u64), old: (u32, u64)| new.0 > old.0 && new.1 > old.1;
+    let first = forget(&mut cluster, 1000);
+    let with_a_slow_clock = forget(&mut cluster, 900);
+    assert!(outranks(with_a_slow_clock, first));
+    assert!(outranks(forget(&mut restored, 1060), with_a_slow_clock));
+}

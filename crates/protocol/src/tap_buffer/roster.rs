@@ -29,6 +29,8 @@ pub(super) struct Roster {
     followed: Option<u64>,
     /// The newest state of that cluster that a node has listed its nodes from.
     version: u64,
+    /// The latest list on each node's present link, with its version.
+    lists: BTreeMap<usize, (u64, Vec<NodeAddress>)>,
     /// Since when nodes have answered that could stand in for the followed cluster, and none of that cluster has.
     alone_since: Option<SteadyTime>,
 }
@@ -55,7 +57,7 @@ enum Standing {
 impl Roster {
     pub fn new(nodes: Vec<NodeAddress>) -> Roster {
         let entries = vec![Entry::default(); nodes.len()];
-        Roster { nodes, entries, followed: None, version: 0, alone_since: None }
+        Roster { nodes, entries, followed: None, version: 0, lists: BTreeMap::new(), alone_since: None }
     }
 
     pub fn is_called(&self, node: usize) -> bool {
@@ -75,9 +77,32 @@ impl Roster {
         (self.entries[node].heard, self.alone_since) = (self.followed.map(|cluster| (cluster, now)), None);
     }
 
+    pub fn handle_disconnected(&mut self, node: usize) {
+        self.lists.remove(&node);
+    }
+
+    /// A cluster that is restored from a backup counts its versions anew. So once most nodes have spoken on their present
+    /// links, the newest of those lists holds, whatever came on earlier ones.
+    fn handle_list(&mut self, node: usize, list: Vec<NodeAddress>, version: u64) {
+        self.lists.insert(node, (version, list.clone()));
+        self.take_in(list, version);
+        let newest = self.lists.values().max_by_key(|(version, _)| version);
+        let is_restored =
+            |(newest, _): &&(u64, _)| *newest < self.version && 2 * self.lists.len() > self.called();
+        if let Some((version, list)) = newest.filter(is_restored).cloned() {
+            self.version = version;
+            for entry in &mut self.entries {
+                if let Standing::Listed(listed) = &mut entry.standing {
+                    *listed = version.min(*listed);
+                }
+            }
+            self.take_in(list, version);
+        }
+    }
+
     /// Any list brings a node in, since a cluster that is recovered from an older state may have a retired one again.
     /// Only a newer list than all that had it takes it out.
-    fn handle_list(&mut self, list: Vec<NodeAddress>, version: u64) {
+    fn take_in(&mut self, list: Vec<NodeAddress>, version: u64) {
         self.version = self.version.max(version);
         for address in list {
             let node = self.nodes.iter().position(|known| known.name == address.name).unwrap_or_else(|| {
@@ -187,8 +212,8 @@ impl TapBuffer {
         self.sessions[node].is_some()
     }
 
-    pub(super) fn handle_node_list(&mut self, list: Vec<NodeAddress>, version: u64) {
-        self.roster.handle_list(list, version);
+    pub(super) fn handle_node_list(&mut self, sender: usize, list: Vec<NodeAddress>, version: u64) {
+        self.roster.handle_list(sender, list, version);
         let nodes = self.nodes().len();
         self.sessions.resize_with(nodes, || None);
         self.backlogs.resize_with(nodes, Default::default);

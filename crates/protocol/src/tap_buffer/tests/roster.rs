@@ -120,3 +120,25 @@ fn a_new_agent_goes_on_with_the_cluster_that_its_predecessor_followed() {
     // The cluster has been founded anew.
     assert_eq!([&[0, 1, 2][..], &[0]].map(|nodes| wait_after_restart_s(nodes, OTHER)), [Some(0), Some(60)]);
 }
+
+#[test]
+fn a_restored_cluster_moves_and_retires_nodes_although_its_versions_are_lower() {
+    let buffer = &mut following("abcd");
+    buffer.hear(0, list(500, "abcd"));
+    let moved = |version| {
+        let mut nodes = addresses("abc");
+        nodes[0].address = "new".into();
+        ToTap::Nodes { nodes, version }
+    };
+    let known = |buffer: &TapBuffer| format!("{} {}", buffer.nodes()[0].address, called(buffer));
+    (1..4).for_each(|node| buffer.hear(node, moved(20)));
+    assert_eq!(known(buffer), "a abcd", "a node with a newer state is still there");
+
+    (0..4).for_each(|node| buffer.handle_connected(node));
+    (0..2).for_each(|node| buffer.hear(node, moved(20)));
+    assert_eq!(known(buffer), "a abcd", "half of the nodes may just lag");
+    buffer.hear(2, list(19, "abcd"));
+    assert_eq!(known(buffer), "new abcd");
+    buffer.hear(1, moved(21));
+    assert_eq!(known(buffer), "new abc");
+}
