@@ -87,7 +87,7 @@ impl Trust {
             "it is another cluster's"
         );
         ensure!(new.certificate.party == old.certificate.party, "it is another party's");
-        // A tap is not told which of its own certificates are revoked.
+        // The console is not told which of its own certificates are revoked.
         ensure!(
             new.certificate.generation > old.certificate.generation,
             "it is no later than the one in use"
@@ -190,9 +190,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Creates one in `dir`, with all credentials.
 #[cfg(test)]
 fn lone_nodes_config(dir: &std::path::Path) -> crosstap_config::Config {
-    use crosstap_config::{Config, NodeEntry};
+    use crosstap_config::{Config, NodeEntry, TapEntry};
     let node =
         NodeEntry { name: "n".into(), site: "s".into(), address: "a:1".into(), voter: true, metrics: None };
-    crosstap_config::create(dir, &Config { nodes: vec![node], ..Config::default() }).unwrap();
+    let taps = ["a", "b"].map(|name| TapEntry { name: name.into(), site: "s".into() }).into();
+    crosstap_config::create(dir, &Config { nodes: vec![node], taps, ..Config::default() }).unwrap();
     Config::load(dir).unwrap()
 }

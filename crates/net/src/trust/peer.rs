@@ -48,9 +48,8 @@ impl FarEnd {
         Arc::new(peer)
     }
 
-    /// Taps and the console only hear of revocations.
     pub fn may_revoke(&self) -> bool {
-        RevocationScope::of(&self.certificate().party) == RevocationScope::All
+        may_revoke(&self.certificate().party)
     }
 
     /// Returns once the certificate that the link rests on is revoked.
@@ -76,8 +75,17 @@ impl FarEnd {
                 *lock(&self.certificate) = Arc::new(renewed);
                 self.enrol();
             }
-            TrustNotice::Revoked(successors) if self.may_revoke() => self.trust.learn(&successors)?,
-            TrustNotice::Revoked(_) => return Err(invalid(format!("{party} may not revoke"))),
+            TrustNotice::Revoked(successors) => {
+                let scope = RevocationScope::of(party);
+                let is_shared = |der: &Vec<u8>| {
+                    scope == RevocationScope::All
+                        || Certificate::parse(der).is_some_and(|own| scope.has(&own.party))
+                };
+                if !(self.may_revoke() && successors.iter().all(is_shared)) {
+                    return Err(invalid(format!("{party} may not revoke that")));
+                }
+                self.trust.learn(&successors)?
+            }
             TrustNotice::Clock(clock_s) => self.trust.handle_clock(party, clock_s),
         }
         Ok(())
@@ -100,11 +108,16 @@ impl FarEnd {
     }
 }
 
+/// The console only hears of revocations.
+fn may_revoke(party: &Identity) -> bool {
+    *party != Identity::Console
+}
+
 /// Knows what one link's peer has yet to be told.
 pub struct Herald {
     challenge: Vec<u8>,
-    /// Which revocations this party passes on to the peer, if any.
-    scope: Option<RevocationScope>,
+    /// The link's caller, whose scope of revocations this party passes on. `None` if it passes on none.
+    caller: Option<Identity>,
     keys: watch::Receiver<Arc<TlsKeys>>,
     revocations: watch::Receiver<Revocations>,
     told_keys: Arc<TlsKeys>,
@@ -115,10 +128,11 @@ impl Herald {
     /// The peer knows of these keys and revocations from the handshake.
     pub fn new(peer: &FarEnd, told_keys: Arc<TlsKeys>, told_revocations: Revocations) -> Herald {
         let own_end = if peer.end == End::Caller { End::Listener } else { End::Caller };
-        let may_revoke = RevocationScope::of(&told_keys.certificate.party) == RevocationScope::All;
+        let own = &told_keys.certificate.party;
+        let caller = if own_end == End::Caller { own.clone() } else { peer.certificate().party.clone() };
         Herald {
             challenge: peer.challenge(own_end),
-            scope: may_revoke.then(|| RevocationScope::of(&peer.certificate().party)),
+            caller: may_revoke(own).then_some(caller),
             keys: peer.trust.keys.subscribe(),
             revocations: peer.trust.revocations.subscribe(),
             told_keys,
@@ -158,7 +172,7 @@ impl Herald {
 
     fn poll_revocations(&mut self) -> Option<TrustNotice> {
         let known = self.revocations.borrow_and_update().clone();
-        let news = known.since(&self.told_revocations, self.scope?);
+        let news = known.since(&self.told_revocations, RevocationScope::of(self.caller.as_ref()?));
         self.told_revocations = known;
         (!news.is_empty()).then_some(TrustNotice::Revoked(news))
     }
@@ -197,5 +211,23 @@ mod tests {
                 .is_err()
         );
         assert!(trust.revocations().lacks(&admin.certificate));
+    }
+
+    #[test]
+    fn a_tap_revokes_no_other_tap() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = lone_nodes_config(dir.path());
+        let trust = Trust::new(&config.credentials(&Identity::Node("n".into())).unwrap()).unwrap();
+        let [own, other] = ["a", "b"].map(|name| {
+            let party = Identity::Tap(name.into());
+            crosstap_config::renew(dir.path(), &party, DEFAULT_VALIDITY).unwrap();
+            Certificate::parse(&config.credentials(&party).unwrap().certificate).unwrap()
+        });
+        let tap = FarEnd::new(trust.clone(), End::Caller, own.clone(), [1; 32]);
+        let revokes = |successor: &Certificate| {
+            let is_taken = tap.handle_notice(TrustNotice::Revoked(vec![successor.der.clone()])).is_ok();
+            (is_taken, !trust.revocations().lacks(successor))
+        };
+        assert_eq!([revokes(&own), revokes(&other)], [(true, true), (false, false)]);
     }
 }

@@ -13,17 +13,28 @@ use siphasher::sip::SipHasher13;
 
 /// Whose revocations the two ends of a link share.
 #[derive(Clone, Copy, PartialEq)]
-pub enum RevocationScope {
+pub enum RevocationScope<'a> {
     All,
-    /// Taps and the console meet nobody else.
+    /// All but those of other taps, which are many. An agent outlasts a restore of the nodes, and hands these back.
+    OfTap(&'a Identity),
+    /// The console meets nobody else.
     Nodes,
 }
 
-impl RevocationScope {
-    pub fn of(caller: &Identity) -> RevocationScope {
+impl RevocationScope<'_> {
+    pub fn of(caller: &Identity) -> RevocationScope<'_> {
         match caller {
             Identity::Node(_) | Identity::Admin => RevocationScope::All,
-            Identity::Tap(_) | Identity::Console => RevocationScope::Nodes,
+            Identity::Tap(_) => RevocationScope::OfTap(caller),
+            Identity::Console => RevocationScope::Nodes,
+        }
+    }
+
+    pub fn has(self, party: &Identity) -> bool {
+        match self {
+            RevocationScope::All => true,
+            RevocationScope::OfTap(own) => party == own || !matches!(party, Identity::Tap(_)),
+            RevocationScope::Nodes => matches!(party, Identity::Node(_)),
         }
     }
 }
@@ -53,10 +64,7 @@ impl Revocations {
     }
 
     pub fn successors(&self, scope: RevocationScope) -> impl Iterator<Item = &Certificate> {
-        let all = self.successors.values();
-        all.filter(move |successor| {
-            scope == RevocationScope::All || matches!(successor.party, Identity::Node(_))
-        })
+        self.successors.values().filter(move |successor| scope.has(&successor.party))
     }
 
     /// The successors that `earlier` lacks, in DER.
@@ -104,11 +112,11 @@ mod tests {
     }
 
     #[test]
-    fn a_tap_agrees_with_a_node_once_it_has_the_revocations_of_nodes() {
-        let (node, tap) = (list(&[("tap-a", 5), ("node-a", 7), ("admin", 9)]), list(&[("node-a", 7)]));
-        assert_eq!(node.digest(RevocationScope::Nodes), tap.digest(RevocationScope::Nodes));
-        assert_ne!(node.digest(RevocationScope::All), tap.digest(RevocationScope::All));
+    fn a_console_agrees_with_a_node_once_it_has_the_revocations_of_nodes() {
+        let (node, console) = (list(&[("tap-a", 5), ("node-a", 7), ("admin", 9)]), list(&[("node-a", 7)]));
+        assert_eq!(node.digest(RevocationScope::Nodes), console.digest(RevocationScope::Nodes));
+        assert_ne!(node.digest(RevocationScope::All), console.digest(RevocationScope::All));
         assert_eq!(node.since(&list(&[]), RevocationScope::Nodes), [[7]]);
-        assert_eq!(node.since(&tap, RevocationScope::All), [[5], [9]]);
+        assert_eq!(node.since(&console, RevocationScope::All), [[5], [9]]);
     }
 }

@@ -91,6 +91,40 @@ async fn a_node_that_missed_a_revocation_learns_it_from_a_caller_and_keeps_it() 
     assert_revoked(meet(&agent, &restarted, Service::Feed).await.0);
 }
 
+/// Whether a node that is restored from before the party's revocation refuses its old key, once tap-A's agent has called.
+async fn stays_revoked_after_a_restore(party: Identity, service: Service) -> bool {
+    let cluster = Cluster::new();
+    let [old, server, restored] = [&party, &node("n1"), &node("n1")].map(|party| cluster.tls(party));
+    let successor = cluster.renew(&party).certificate;
+    let agent = cluster.tls(&tap("tap-A"));
+    let (mut near, mut far) = open(&agent, &server, Service::Feed).await;
+    server.revoke(&[successor]).unwrap();
+    pass(&mut far, &mut near).await.unwrap();
+
+    open(&old, &restored, service).await;
+    let (mut near, mut far) = open(&agent, &restored, Service::Feed).await;
+    pass(&mut near, &mut far).await.unwrap();
+    meet(&old, &restored, service).await.0.is_err_and(|error| error.to_string().contains("is revoked"))
+}
+
+#[tokio::test]
+async fn an_agent_hands_revocations_back_to_a_restored_node() {
+    for (party, service) in [
+        (Identity::Admin, Service::Admin),
+        (Identity::Console, Service::Admin),
+        (node("N1"), Service::Control),
+        (tap("tap-A"), Service::Feed),
+    ] {
+        assert!(stays_revoked_after_a_restore(party.clone(), service).await, "{party}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "its old key is valid again")]
+async fn a_tap_without_an_agent_stays_revoked_after_a_restore() {
+    assert!(stays_revoked_after_a_restore(tap("tap-a"), Service::Feed).await, "its old key is valid again");
+}
+
 #[tokio::test]
 async fn another_clusters_certificate_revokes_nothing_and_wrong_files_are_not_taken_up() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
