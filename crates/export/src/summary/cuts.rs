@@ -104,11 +104,11 @@ impl Cuts {
             Vec::from_iter(links.into_iter().map(|(((up, down), group), row, error)| {
                 (((place(up), place(down)), place(group)), row, error)
             }));
-        let systems = Vec::from_iter(
-            systems
-                .into_iter()
-                .map(|((system, group), row, error)| ((system, place(group)), (row, row.more()), error)),
-        );
+        let systems = Vec::from_iter(systems.into_iter().map(|((system, group), row, error)| {
+            // What follows is only of paths, which no report cuts this way.
+            let (more, newest, _) = row.more();
+            ((system, place(group)), (row, more, newest), error)
+        }));
         let stored = ((written.links.most_unlisted(), links), (written.systems.most_unlisted(), systems));
         compress(&postcard::to_stdvec(&stored).expect(PLAIN_DATA))
     }

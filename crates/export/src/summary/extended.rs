@@ -12,8 +12,12 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
     type More: Serialize + DeserializeOwned;
     /// What follows `More` since version 6.
     type Newest: Serialize + DeserializeOwned;
+    /// What follows that since version 7.
+    type Last: Serialize + DeserializeOwned;
 
-    fn more(&self) -> (Self::More, Self::Newest);
+    fn more(&self) -> (Self::More, Self::Newest, Self::Last);
+
+    fn with_last(self, last: Self::Last) -> Self;
 
     /// Completes the row with what is stored after it. `more` and `newest` are `None` for a row of an earlier version.
     fn with(self, more: Option<Self::More>, newest: Option<Self::Newest>) -> Self;
@@ -21,7 +25,10 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
     /// Reads what follows the row in a file of `version`. Returns the whole row, and the rest of the bytes.
     fn completed(self, bytes: &[u8], version: u8) -> postcard::Result<(Self, &[u8])> {
         Ok(match version {
-            6.. => postcard::take_from_bytes(bytes)
+            7.. => postcard::take_from_bytes(bytes).map(|((more, newest, last), rest)| {
+                (self.with(Some(more), Some(newest)).with_last(last), rest)
+            })?,
+            6 => postcard::take_from_bytes(bytes)
                 .map(|((more, newest), rest)| (self.with(Some(more), Some(newest)), rest))?,
             4.. => {
                 postcard::take_from_bytes(bytes).map(|(more, rest)| (self.with(Some(more), None), rest))?
@@ -34,9 +41,16 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
 impl Extended for Aggregate {
     type More = (Count, Established);
     type Newest = (Unsure, Option<Box<LegBalance>>, Bursts);
+    type Last = Count;
 
-    fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.may_be_two_way, self.established), (self.unsure, self.legs.clone(), self.bursts))
+    fn more(&self) -> (Self::More, Self::Newest, Count) {
+        let left_out = self.legs.as_ref().map_or(Count(0), |legs| legs.left_out);
+        ((self.may_be_two_way, self.established), (self.unsure, self.legs.clone(), self.bursts), left_out)
+    }
+
+    fn with_last(mut self, left_out: Count) -> Aggregate {
+        self.legs.iter_mut().for_each(|legs| legs.left_out = left_out);
+        self
     }
 
     fn with(self, more: Option<Self::More>, newest: Option<Self::Newest>) -> Aggregate {
@@ -49,9 +63,14 @@ impl Extended for Aggregate {
 impl Extended for LinkStats {
     type More = (Segments, BTreeMap<u8, u32>, Option<i32>);
     type Newest = (super::links::LinkDoubts, Bursts);
+    type Last = ();
 
-    fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.segments, self.unseen.clone(), self.least_known_delay_us), (self.doubts, self.bursts))
+    fn more(&self) -> (Self::More, Self::Newest, ()) {
+        ((self.segments, self.unseen.clone(), self.least_known_delay_us), (self.doubts, self.bursts), ())
+    }
+
+    fn with_last(self, (): ()) -> LinkStats {
+        self
     }
 
     fn with(self, more: Option<Self::More>, newest: Option<Self::Newest>) -> LinkStats {

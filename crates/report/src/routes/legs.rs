@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use crosstap_export::summary::is_much;
 use crosstap_record::{End, Leg};
 
 use super::places::{PlaceRoutes, Route};
@@ -25,6 +26,12 @@ impl PlaceRoutes {
             // An inside leg that no outside leg continues, or not yet, shows only the beginning of a route.
             let continued = outside.iter().fold(0, |sum: u64, own| sum.saturating_add(own.connections));
             let rest = inside.connections.saturating_sub(continued);
+            // The others continue inside legs whose route is unknown.
+            let surplus = continued.saturating_sub(inside.connections).min(self.unknown);
+            if is_much(surplus, inside.connections) {
+                continue;
+            }
+            self.unknown -= surplus;
             self.routes.retain(|route| !is_of(route, Leg::Inside));
             let listed = self.routes.iter().fold(self.folded, |sum, own| sum.saturating_add(own.connections));
             self.unknown = self

@@ -338,6 +338,31 @@ async fn a_gap_on_one_side_is_not_charged_to_the_nat() {
     assert!(notes(&fixture, ReportKind::Links, "").await.contains("What NAT cgn drops"));
 }
 
+/// A fifth of the connections are asymmetric, and the first of those have had late packets on one side.
+#[tokio::test]
+async fn legs_that_are_left_out_on_one_side_neither_change_paths_nor_count_twice() {
+    for (leg, tap, late) in [(0, INSIDE, 0), (0, INSIDE, 4), (0, INSIDE, 90), (1, PEER, 4), (1, PEER, 90)] {
+        let fixture = sink_of(500, |number, legs| {
+            if number % 5 == 0 && number / 5 < late {
+                legs[leg].partial_reasons.insert(PartialReason::TapBehind);
+                legs[leg].missing_taps.push(tap);
+            }
+            BOTH
+        })
+        .await;
+        let total = &fixture.report(ReportKind::Asymmetry, &options("--by total")).await[0];
+        let [least, most] = ["asymmetric_min_pct", "asymmetric_max_pct"].map(|own| total[own].as_f64());
+        assert_eq!(total["asymmetric"].is_null(), late > 5, "{leg} {late}: {total}");
+        assert!(late > 5 || (least.unwrap()..=most.unwrap()).contains(&20.0), "{leg} {late}: {total}");
+        let routes = fixture.report(ReportKind::Routes, &options("--by total")).await;
+        let counted = routes
+            .iter()
+            .filter(|row| row["leg"] != "outside")
+            .map(|row| row["connections"].as_u64().unwrap());
+        assert_eq!(counted.sum::<u64>(), 500, "{leg} {late}: {routes:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_side_that_sees_one_direction_places_no_loss_by_what_it_lacks() {
     // The leg, the direction that it lacks in every fifth connection, and then the total's and the inbound link's figures.

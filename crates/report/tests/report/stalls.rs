@@ -172,7 +172,8 @@ async fn false_claims(found: &Fixture, right: &Fixture) -> Vec<String> {
             let is_whole = row["missing_taps"].as_array().is_none_or(Vec::is_empty);
             let Some(right) = right.iter().find(|own| key_of(own) == key_of(&row)) else {
                 let is_open = ["unknown", "undetermined"].iter().any(|&path| row["path"] == path);
-                if is_whole && !is_open {
+                // A NAT's legs have rows of their own if many lack their other leg.
+                if is_whole && !is_open && row["leg"].is_null() {
                     claim(format!("no such row: {row}"));
                 }
                 continue;
@@ -223,6 +224,19 @@ async fn no_report_claims_anything_during_or_after_stalls_that_is_not_so_without
         let later =
             sinks[0][0].report(ReportKind::Loss, &options("--by total --from 2027-01-15T08:02:00Z")).await;
         assert_eq!(later[0]["left_out_packets"], 0, "seed {seed}: {stalls:?}");
+    }
+}
+
+#[tokio::test]
+async fn nor_does_any_report_on_nats() {
+    for seed in seeds(3) {
+        let (stalls, sinks) = runs(seed, "nat=30%").await;
+        for [found, right] in &sinks {
+            let mut claims = false_claims(found, right).await;
+            // That is the open bug of `late_packets_blame_no_mirror`.
+            claims.retain(|claim| !claim.ends_with("missed_bytes is 1 for 0"));
+            assert_eq!(claims, [""; 0], "seed {seed}: {stalls:?}");
+        }
     }
 }
 

@@ -30,6 +30,9 @@ pub struct LegBalance {
     pub(super) gap_bytes: Count,
     /// Repeats of which a leg cannot tell whether they were lost after its taps.
     pub(super) unplaced: Count,
+    /// The established outside legs that are left out, less the inside ones. Only a row stores it, since version 7.
+    #[serde(skip)]
+    pub(crate) left_out: Count,
 }
 
 /// The side of which a row lacks legs.
@@ -50,6 +53,7 @@ impl Merge for LegBalance {
         blind.for_each(|(own, other)| own.merge(other));
         self.gap_bytes.merge(&other.gap_bytes);
         self.unplaced.merge(&other.unplaced);
+        self.left_out.merge(&other.left_out);
     }
 }
 
@@ -102,10 +106,11 @@ impl Aggregate {
         hidden.saturating_add(legs.unplaced.get()).saturating_add(left_out[0].max(left_out[1]))
     }
 
-    /// Whether the row has inside legs whose paths beyond the NAT are unknown.
+    /// Whether the row has legs whose paths beyond the NAT are unknown.
     pub fn has_half_known_paths(&self) -> bool {
         self.legs.as_ref().is_some_and(|legs| {
-            legs.half_known_paths.0 > 0 || exceeds(legs.one_way_inside.0, self.established.all())
+            let most = legs.one_way_inside.0.max(legs.left_out.0.saturating_abs());
+            legs.half_known_paths.0 > 0 || exceeds(most, self.established.all())
         })
     }
 

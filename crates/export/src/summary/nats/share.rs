@@ -10,7 +10,7 @@ use crosstap_record::{Booking, End, Leg, NatLeg, Opening, PartialScope, Path, Rt
 use super::LegBalance;
 use crate::labels::Labels;
 use crate::summary::scope::each_tap_and_site;
-use crate::summary::{Aggregate, Count, NameId, Scope};
+use crate::summary::{Aggregate, Count, Merge, NameId, Scope};
 
 /// A booking of one leg.
 pub struct LegBooking<'a> {
@@ -49,6 +49,9 @@ impl<'a> LegBooking<'a> {
                     Count(sign * i64::from(opening.path == Path::Asymmetric));
                 let is_one_way = is_inside && opening.path == Path::OneWay && !opening.may_be_two_way;
                 balance.one_way_inside = Count(sign * i64::from(is_one_way));
+                if whole.scope == Some(PartialScope::OwnTaps) {
+                    balance.left_out = Count(-balance.unpaired.0);
+                }
             }
         }
         if !is_inside {
@@ -92,7 +95,13 @@ impl<'a> LegBooking<'a> {
     pub fn add_to(&self, row: &mut Aggregate, part: Part, connections: i64) {
         row.add(self.part(part), connections);
         match part {
-            Part::Share if self.balance != LegBalance::default() => row.add_legs(&self.balance),
+            Part::Share if self.balance != LegBalance::default() => {
+                row.add_legs(&self.balance);
+                // The inside leg has counted the connection as if this one were symmetric.
+                if self.leg.leg == Leg::Outside {
+                    row.unsure.others.merge(&self.balance.left_out);
+                }
+            }
             Part::Subscriber if self.whole.scope != Some(PartialScope::OwnTaps) => {
                 row.add_legs(&LegBalance {
                     half_known_paths: self.balance.unpaired,
