@@ -1,10 +1,12 @@
 //! What the delivery loop asks of a target.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_export::{Labels, late_gaps};
 use crosstap_record::{LateGap, Record};
 use crosstap_sink::Block;
+use tokio::sync::Semaphore;
 
 use crate::pseudonyms::Form;
 
@@ -19,6 +21,11 @@ pub trait Target {
         &self,
         batch: &mut <Self::Packer as Packer>::Batch,
     ) -> Result<Option<Block>, DeliveryFailure>;
+
+    /// For a target that counts a repeated record twice: a permit for each that a failure may repeat. No batch is larger.
+    fn repeat_budget(&self) -> Option<Arc<Semaphore>> {
+        None
+    }
 
     /// Comes before a file's first batch, and fails while the target is known to be away. Its answer is for
     /// [`Target::confirm`].

@@ -13,7 +13,6 @@ use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_report::spans_text;
 use crosstap_sink::{Block, Held, Lifetime, TABLE_ID_PREFIX};
-use siphasher::sip::SipHasher;
 
 use super::block::{BlockPacker, NativeBlock};
 use super::definition::{Definition, Engine};
@@ -234,6 +233,12 @@ impl Inserter {
         self.ask(async |client| progress::put(client, &self.table, &key, as_of, &line).await).await
     }
 
+    /// The blocks that were last listed for a sink's day.
+    pub async fn listed_blocks(&self, sink_id: &str, day: u64) -> Result<Vec<Block>, DeliveryFailure> {
+        let key = progress::list_key(&self.table, sink_id, day);
+        self.ask(async |client| progress::listed_blocks(client, &self.table, &key).await).await
+    }
+
     /// Tells searches which blocks the table should have of a sink's day, unless the `earlier` list has the same. Returns the
     /// list's time and checksum. A user who may not write it can make no statement either.
     pub async fn list_blocks(
@@ -244,7 +249,7 @@ impl Inserter {
         earlier: Option<BlockList>,
     ) -> Result<(ServerTime, u64), DeliveryFailure> {
         let (key, text) = (progress::list_key(&self.table, sink_id, day), progress::list_text(blocks));
-        let checksum = SipHasher::new().hash(text.as_bytes());
+        let checksum = progress::checksum(&text);
         if let Some(earlier) = earlier.filter(|earlier| earlier.checksum == checksum) {
             return Ok((earlier.written, checksum));
         }

@@ -32,7 +32,7 @@ pub use presence::{Comparison, times_of};
 pub use progress::{BlockList, ServerTime, Statement};
 pub use spread_search::TableSearch;
 pub use ttl::TtlRules;
-pub use verdict::{doubling, gone_note, thinning};
+pub use verdict::{doubling, gone_note, straying, thinning};
 
 /// Less than the time for which a server keeps an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(2);

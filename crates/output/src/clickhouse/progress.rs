@@ -14,6 +14,7 @@ use std::time::Duration;
 use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_sink::{Block, Progress};
+use crosstap_timing::spans::Spans;
 use serde::{Deserialize, Serialize};
 
 use super::block::put_text;
@@ -50,6 +51,9 @@ pub struct Statement {
     /// The table's id. A backup takes it along to another server. Release 0.9.0 left it out.
     #[serde(default)]
     pub table: Option<String>,
+    /// The times of the rows that were shipped from files which the sink no longer knows of, as after its restore.
+    #[serde(default)]
+    pub strays: Spans,
     /// The lists of blocks, by the day of their files.
     pub lists: BTreeMap<u64, BlockList>,
 }
@@ -63,6 +67,12 @@ pub struct BlockList {
     pub days: Vec<u64>,
     /// The table's tally of those days at a time when it had all of the list.
     pub whole_at: Option<Tally>,
+}
+
+impl BlockList {
+    pub fn is_of(&self, blocks: &[Block]) -> bool {
+        self.checksum == checksum(&list_text(blocks))
+    }
 }
 
 /// A [`Statement`] as a search finds it.
@@ -167,6 +177,18 @@ pub async fn statements(client: &Client, records: &TableAddress) -> Result<Vec<F
 
 pub fn list_text(blocks: &[Block]) -> String {
     Vec::from_iter(blocks.iter().map(Block::to_string)).join(" ")
+}
+
+pub fn checksum(list_text: &str) -> u64 {
+    siphasher::sip::SipHasher::new().hash(list_text.as_bytes())
+}
+
+/// The latest list under `key`, as far as it is sound.
+pub async fn listed_blocks(client: &Client, records: &TableAddress, key: &str) -> Result<Vec<Block>, Error> {
+    let sql =
+        format!("SELECT argMax(progress, as_of_us) FROM {} WHERE records = ?", beside(records).in_sql());
+    let text: String = client.query(&sql).bind(key).fetch_one().await?;
+    Ok(text.split_whitespace().filter_map(Block::parse).collect())
 }
 
 /// Those of the blocks under `key` that the table lacks, or has with another number of rows. `None` if they are damaged, or older than the `list` says. The server

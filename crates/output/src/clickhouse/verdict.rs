@@ -71,7 +71,10 @@ pub async fn of_search(
         if let Some(statement) = statement {
             if problem.is_none() {
                 let lack = lack(client, table, (&sink_id, &statement), filter.covered(is_joined)).await?;
-                problem = lack.map(|text| Problem { location: location.clone(), text });
+                let strays = straying(&statement.strays.clipped(filter.covered(is_joined)));
+                problem = lack
+                    .or(strays.map(|text| format!("it {text}")))
+                    .map(|text| Problem { location: location.clone(), text });
             }
             let is_asked = |&minute: &u64| filter.covered(is_joined).start < minute_start(minute);
             let gone = statement.gone_before.filter(is_asked).map(gone_note);
@@ -127,6 +130,17 @@ pub fn doubling(times: &Spans) -> Option<String> {
         format!(
             "has rows of {minutes} more than once, as when a backup is attached twice. Drop those days, attach the backup once, \
              and run the shipper with --refill"
+        )
+    })
+}
+
+/// What to say of a table that has rows of these `times` from files which its sink no longer knows of.
+pub fn straying(times: &Spans) -> Option<String> {
+    spans_text(times).map(|minutes| {
+        format!(
+            "has rows of {minutes} that the sink does not know of, as after a restore of that. So it may have the connections \
+             twice that were open in the backup. To keep those rows, run the shipper with --accept-missing. To have only the \
+             sink's, drop those days, and run it with --refill"
         )
     })
 }

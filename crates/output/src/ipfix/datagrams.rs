@@ -4,7 +4,6 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
-use std::num::NonZero;
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
@@ -12,7 +11,7 @@ use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::messages::{Session, Set};
+use super::messages::{Exporter, Session, Set};
 
 /// A host refuses several datagrams in this time (`icmp_ratelimit` in icmp(7)), and a router gives up on a neighbour.
 const WATCH_TIME: Duration = Duration::from_millis(3500);
@@ -23,7 +22,7 @@ const REST_TIME: Duration = WATCH_TIME;
 
 pub struct Datagrams {
     address: String,
-    sample: NonZero<u32>,
+    exporter: Exporter,
     state: Mutex<State>,
     /// Held by the one that asks whether the collector is back.
     asking: Mutex<()>,
@@ -41,7 +40,7 @@ struct State {
 
 impl Datagrams {
     /// It fails if the collector's host says at once that nobody listens.
-    pub async fn connect(address: &str, sample: NonZero<u32>) -> io::Result<Datagrams> {
+    pub async fn connect(address: &str, exporter: Exporter) -> io::Result<Datagrams> {
         let state = State {
             socket: None,
             last_sent: Instant::now(),
@@ -50,7 +49,7 @@ impl Datagrams {
             away_since: None,
         };
         let own =
-            Datagrams { address: address.into(), sample, state: state.into(), asking: Mutex::default() };
+            Datagrams { address: address.into(), exporter, state: state.into(), asking: Mutex::default() };
         own.put(&mut *own.state.lock().await, None).await;
         own.watch(0, PROBE_INTERVAL).await.map(drop)?;
         Ok(own)
@@ -106,7 +105,7 @@ impl Datagrams {
         let sending = async {
             let (socket, session) = match &mut state.socket {
                 Some(open) => open,
-                none => none.insert((self.open_socket().await?, Session::new(self.sample))),
+                none => none.insert((self.open_socket().await?, Session::new(self.exporter))),
             };
             let mut bytes = Vec::with_capacity(1280);
             session.forget_templates();

@@ -11,7 +11,6 @@ use crate::target::Packer;
 /// With the headers, its template and the sampling rate, a set this long fits in IPv6's least MTU of 1,280 bytes.
 const MOST_SET_BYTES: usize = 1040;
 const VERSION: u16 = 10;
-const DOMAIN: u32 = 1;
 const TEMPLATES: u16 = 2;
 const OPTIONS_TEMPLATES: u16 = 3;
 const SAMPLING_ID: u16 = 256 + Template::COUNT as u16;
@@ -33,8 +32,8 @@ pub struct Sets {
 
 impl Packer for Sets {
     type Batch = Vec<Set>;
-    /// About 2 MB, which is the most that a failure repeats.
-    const MOST_RECORDS: usize = 16_384;
+    /// About 2 MB.
+    const MOST_RECORDS: usize = super::MOST_REPEATS;
 
     fn push(&mut self, record: &Record, labels: &Labels) {
         let template = Template::of(record);
@@ -55,10 +54,18 @@ impl Packer for Sets {
     }
 }
 
+/// What a shipper says of itself.
+#[derive(Clone, Copy)]
+pub struct Exporter {
+    /// Collectors count the sequence of each host and domain, so each share has its own.
+    pub domain: u32,
+    /// One connection in so many is shipped.
+    pub sample: NonZero<u32>,
+}
+
 /// What one socket has told its collector.
 pub struct Session {
-    /// One connection in so many is shipped.
-    sample: NonZero<u32>,
+    exporter: Exporter,
     /// The data records so far, by which a collector counts what it has missed.
     sequence: u32,
     has_begun: bool,
@@ -66,8 +73,8 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(sample: NonZero<u32>) -> Session {
-        Session { sample, sequence: 0, has_begun: false, defined: [false; Template::COUNT] }
+    pub fn new(exporter: Exporter) -> Session {
+        Session { exporter, sequence: 0, has_begun: false, defined: [false; Template::COUNT] }
     }
 
     /// Makes the next message readable by itself.
@@ -78,10 +85,12 @@ impl Session {
     /// `now_s` is in seconds since 1970. A message without a set only asks whether somebody listens.
     pub fn write_message(&mut self, out: &mut Vec<u8>, set: Option<&Set>, now_s: u32) {
         with_length(out, VERSION, |out| {
-            out.extend_from_slice([now_s, self.sequence, DOMAIN].map(u32::to_be_bytes).as_flattened());
+            out.extend_from_slice(
+                [now_s, self.sequence, self.exporter.domain].map(u32::to_be_bytes).as_flattened(),
+            );
             let Some(Set { template, bytes, records }) = set else { return };
-            if !std::mem::replace(&mut self.has_begun, true) && self.sample.get() > 1 {
-                write_sampling(out, self.sample.get());
+            if !std::mem::replace(&mut self.has_begun, true) && self.exporter.sample.get() > 1 {
+                write_sampling(out, self.exporter);
                 self.sequence = self.sequence.wrapping_add(1);
             }
             if !std::mem::replace(&mut self.defined[template.index()], true) {
@@ -94,13 +103,13 @@ impl Session {
 }
 
 /// For the observation domain: `samplingInterval`, and `samplingAlgorithm` as random. Collectors scale their totals by it.
-fn write_sampling(out: &mut Vec<u8>, one_in: u32) {
+fn write_sampling(out: &mut Vec<u8>, Exporter { domain, sample }: Exporter) {
     let definition = [SAMPLING_ID, 3, 1, 149, 4, 34, 4, 35, 1];
     with_length(out, OPTIONS_TEMPLATES, |out| {
         out.extend_from_slice(definition.map(u16::to_be_bytes).as_flattened())
     });
     with_length(out, SAMPLING_ID, |out| {
-        out.extend([DOMAIN, one_in].map(u32::to_be_bytes).as_flattened().iter().chain(&[2]))
+        out.extend([domain, sample.get()].map(u32::to_be_bytes).as_flattened().iter().chain(&[2]))
     });
 }
 
@@ -130,7 +139,8 @@ mod tests {
             record.c2s.taps = (0..index as u16 % 9).collect();
             sets.push(&record, &labels);
         }
-        let (mut session, mut told) = (Session::new(NonZero::new(7).unwrap()), 0u32);
+        let (mut session, mut told) =
+            (Session::new(Exporter { domain: 3, sample: NonZero::new(7).unwrap() }), 0u32);
         for (messages, set) in (0..).zip(sets.finish("")) {
             let mut message = Vec::new();
             session.forget_templates();

@@ -6,20 +6,25 @@ mod template;
 
 use std::io;
 use std::num::NonZero;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
 use crosstap_sink::Block;
 use datagrams::Datagrams;
+pub use messages::Exporter;
 use messages::{Session, Set, Sets};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::target::{DeliveryFailure, Target};
 
 /// Records a second. Nothing else slows UDP down, and a backlog would overflow the collector's socket.
 const UDP_RATE: NonZero<u32> = NonZero::new(100_000).unwrap();
+/// Over TCP, a failure repeats at most so many records of a share.
+const MOST_REPEATS: usize = 16_384;
 /// The most lost time that is made up in one burst.
 const BURST: Duration = Duration::from_millis(4);
 /// For a connection, and for a collector to read a batch. A batch that is sent again may count twice, so this is long.
@@ -35,11 +40,12 @@ pub struct Collector {
 
 pub struct Ipfix {
     collector: Collector,
-    sample: NonZero<u32>,
+    exporter: Exporter,
     rate: Option<NonZero<u32>>,
     /// When the next records are due.
     pace: std::sync::Mutex<Instant>,
     udp: Option<Datagrams>,
+    repeats: Arc<Semaphore>,
 }
 
 impl Collector {
@@ -56,19 +62,26 @@ impl Ipfix {
     /// It fails if the collector can be seen not to listen.
     pub async fn connect(
         collector: &Collector,
-        sample: NonZero<u32>,
+        exporter: Exporter,
         rate: Option<NonZero<u32>>,
     ) -> Result<Ipfix, DeliveryFailure> {
         let rate = rate.or((!collector.is_tcp).then_some(UDP_RATE));
         let udp = match collector.is_tcp {
             true => None,
             false => Some(
-                Datagrams::connect(&collector.address, sample)
+                Datagrams::connect(&collector.address, exporter)
                     .await
                     .map_err(|error| collector.failure(error))?,
             ),
         };
-        let target = Ipfix { collector: collector.clone(), sample, rate, pace: Instant::now().into(), udp };
+        let target = Ipfix {
+            collector: collector.clone(),
+            exporter,
+            rate,
+            pace: Instant::now().into(),
+            udp,
+            repeats: Semaphore::new(MOST_REPEATS).into(),
+        };
         target.send(&mut Vec::new()).await?;
         Ok(target)
     }
@@ -91,7 +104,7 @@ impl Ipfix {
         let began = Instant::now();
         let mut stream = timeout(CONNECTING_TIME, TcpStream::connect(&self.collector.address)).await??;
         let round_trip = began.elapsed();
-        let (mut session, mut bytes) = (Session::new(self.sample), Vec::new());
+        let (mut session, mut bytes) = (Session::new(self.exporter), Vec::new());
         for some in sets.chunks(if self.rate.is_some() { 1 } else { 64 }) {
             self.await_turn(some.iter().map(|set| set.records).sum()).await;
             bytes.clear();
@@ -124,6 +137,11 @@ impl Target for Ipfix {
             }
         }
         Ok(None)
+    }
+
+    /// Over UDP, a batch is not confirmed when it has been sent.
+    fn repeat_budget(&self) -> Option<Arc<Semaphore>> {
+        self.udp.is_none().then(|| self.repeats.clone())
     }
 
     async fn begin_file(&self) -> Result<u64, DeliveryFailure> {

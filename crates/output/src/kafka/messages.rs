@@ -5,7 +5,7 @@ use std::io::Write;
 use std::ops::Range;
 
 use crosstap_export::Labels;
-use crosstap_record::Record;
+use crosstap_record::{PartialReason, Record};
 use crosstap_report::text::write_json;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -47,7 +47,7 @@ impl Packer for Messages {
 
     fn push(&mut self, record: &Record, labels: &Labels) {
         let key_start = self.text.len();
-        write_key(&mut self.text, record);
+        write_key(&mut self.text, record, labels).expect("a vector takes every write");
         let value_start = self.text.len();
         write_json(&mut self.text, record, labels);
         self.unsent.push_back(Place { key: key_start..value_start, value: value_start..self.text.len() });
@@ -59,13 +59,25 @@ impl Packer for Messages {
 }
 
 /// The columns that identify a record. Consumers drop repeats by this key, so its form must never change.
-fn write_key(out: &mut Vec<u8>, record: &Record) {
-    let Record { client, server, first_seen, client_isn, .. } = record;
+fn write_key(out: &mut Vec<u8>, record: &Record, labels: &Labels) -> std::io::Result<()> {
+    let Record { client, server, first_seen, client_isn, c2s, s2c, .. } = record;
     match client_isn {
-        Some(isn) => write!(out, "{client} {server} {} {isn}", first_seen.as_micros()),
-        None => write!(out, "{client} {server} {} -", first_seen.as_micros()),
+        Some(isn) => write!(out, "{client} {server} {} {isn}", first_seen.as_micros())?,
+        None => write!(out, "{client} {server} {} -", first_seen.as_micros())?,
     }
-    .expect("a vector takes every write");
+    // A late tap's copies of the same packets make another piece, which can begin and end in the same microseconds. No late gap
+    // changes any of this.
+    if record.resumed_from.is_some() || record.partial_reasons.contains(PartialReason::TapBehind) {
+        write!(out, " {}", record.last_seen.as_micros())?;
+        for direction in [c2s, s2c] {
+            write!(out, " {}", direction.sightings)?;
+            labels
+                .sorted_by_name(&direction.taps)
+                .iter()
+                .try_for_each(|&tap| write!(out, ",{}", labels.tap_name(tap)))?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -81,6 +93,7 @@ mod tests {
         let labels = Labels::new(maker.tap_names_and_sites(), Default::default());
         let (mut first, mut messages) = (maker.next().unwrap(), Messages::default());
         (first.client, first.server) = ("[2001:db8::1]:5".parse().unwrap(), "[::1]:443".parse().unwrap());
+        (first.resumed_from, first.partial_reasons) = Default::default();
         (first.first_seen, first.client_isn) = (CaptureTime::from_micros(17), Some(9));
         [first].into_iter().chain(maker).take(3000).for_each(|record| messages.push(&record, &labels));
         let keys = std::collections::BTreeSet::from_iter(

@@ -1,6 +1,6 @@
 //! Decides what a comparison with its table changes in a receipt. It does no I/O.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crosstap_sink::{Block, Held, Lifetime, Receipt};
 
@@ -10,14 +10,25 @@ use crate::clickhouse::Comparison;
 pub struct Amendment<'a> {
     /// In the order of their ids.
     pub sought: &'a [Block],
+    /// The ids of the blocks in all but the stray receipts.
+    pub known: HashSet<u64>,
     pub found: &'a Comparison,
     pub lifetimes: HashMap<u64, Lifetime>,
     pub cure: Option<Cure>,
 }
 
 impl Amendment<'_> {
-    pub fn apply(&self, Receipt { blocks, is_withdrawn, .. }: &mut Receipt) {
-        let Some(blocks) = blocks else { return };
+    pub fn apply(&self, receipt: &mut Receipt) {
+        if receipt.is_stray()
+            && let Some(blocks) = &mut receipt.blocks
+        {
+            // A receipt may only have been lost, and rows that the operator has dropped are not missed.
+            blocks.retain(|block| !self.known.contains(&block.id) && !self.is_missing(block));
+            if blocks.iter().all(|block| self.accepts(block)) {
+                receipt.keep_strays();
+            }
+        }
+        let Receipt { blocks: Some(blocks), is_withdrawn, .. } = receipt else { return };
         let is_accepted = |block: &Block| self.is_missing(block) && self.accepts(block);
         *is_withdrawn &= !blocks.iter().any(is_accepted);
         blocks.retain(|block| {

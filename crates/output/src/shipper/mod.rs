@@ -14,6 +14,7 @@ mod hangs;
 mod late_gaps;
 mod losses;
 mod metrics;
+mod parts;
 mod registering;
 mod requests;
 mod share;
@@ -48,7 +49,7 @@ use stock::Stock;
 pub use team::Team;
 
 use crate::clickhouse::{Inserter, TtlRules};
-use crate::ipfix::Ipfix;
+use crate::ipfix::{Exporter, Ipfix};
 use crate::kafka::Kafka;
 use crate::lines::StandardOutput;
 use crate::target::{Needs, Target};
@@ -159,9 +160,17 @@ impl Shipper {
                 self.ship(&target, None, &registration).await
             }
             Destination::Ipfix(collector) => {
-                let Options { selection, rate, .. } = &self.options;
-                let target =
-                    self.insist(async || Ipfix::connect(collector, selection.sample, *rate).await).await?;
+                let Options { selection, rate, share, .. } = &self.options;
+                let target = self
+                    .insist(async || {
+                        Ipfix::connect(
+                            collector,
+                            Exporter { domain: share.number(), sample: selection.sample },
+                            *rate,
+                        )
+                        .await
+                    })
+                    .await?;
                 // A cursor goes on with a new address, but does not serve two at once.
                 register_for(&format!("ipfix@{:.200}", self.destination.shipper_name()), false).await?;
                 self.ship(&target, None, &registration).await
@@ -224,12 +233,22 @@ impl Shipper {
         let gone_before = self.insist_on(sink, async || cursor.gone_before().await).await?;
         let gone_before = gone_before.filter(|&minute| minute > registration.from_minute);
         gone_before.inspect(|&minute| tracing::warn!("{}", crate::clickhouse::gone_note(minute)));
-        let (sightings, written) = Default::default();
+        let (sightings, written, unreceipted) = Default::default();
         let sink_id = match table {
             Some(_) => self.insist_on(sink, async || cursor.sink_id().await).await?,
             None => 0,
         };
-        let steps = Steps { shipper: self, target, sink, cursor, registration, sink_id, sightings, written };
+        let steps = Steps {
+            shipper: self,
+            target,
+            sink,
+            cursor,
+            registration,
+            sink_id,
+            sightings,
+            written,
+            unreceipted,
+        };
         // These futures are large, and each that holds another would copy it on the stack.
         let delivery = || {
             Box::pin(async {

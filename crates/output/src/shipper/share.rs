@@ -15,6 +15,10 @@ pub struct Share {
 impl Share {
     pub const ALL: Share = Share { number: 1, count: 1 };
 
+    pub(super) fn number(self) -> u32 {
+        self.number as u32
+    }
+
     /// Shares of different releases may run side by side, so this must never change.
     pub(super) fn owns(self, path: &str) -> bool {
         SipHasher::new().hash(path.as_bytes()) % self.count == self.number - 1

@@ -153,6 +153,7 @@ impl Stater<'_> {
                 || self.backlog.is_unchecked()
                 || !self.stock.has_compared(),
             table: self.table.unique_id(),
+            strays: self.stock.strays(),
             lists: lists.unwrap_or_default(),
         };
         self.table.state(&self.stock.sink_id, as_of, &statement).await

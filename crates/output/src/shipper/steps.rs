@@ -1,6 +1,6 @@
 //! The steps of a delivery, each of which waits for the sink or the target.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -12,10 +12,11 @@ use crosstap_sink::{Receipt, Registration, ShipperCursor, Sink, SinkError, off_t
 use super::backlog::Sightings;
 use super::claim::Displaced;
 use super::hangs::{HUNG_AFTER, within};
+use super::parts::{BatchNotes, Parts};
 use super::sweep::Sweep;
 use super::{Shipper, batches};
 use crate::lock;
-use crate::target::{DeliveryFailure, Target};
+use crate::target::{DeliveryFailure, Packer, Target};
 
 /// The least time for reading a record file from a directory.
 const READ_TIME: Duration = Duration::from_secs(60);
@@ -47,6 +48,8 @@ pub struct Steps<'a, T> {
     pub sightings: Sightings,
     /// The days in which it has written receipts, until somebody takes them.
     pub written: Mutex<BTreeSet<u64>>,
+    /// Those of the files that are sent, and wait for their receipts.
+    pub unreceipted: Mutex<HashMap<String, Parts>>,
 }
 
 impl<T: Target> Steps<'_, T> {
@@ -110,15 +113,26 @@ impl<T: Target> Steps<'_, T> {
             };
             anyhow::Ok(batches::pack::<T::Packer>((sink_id, &own_path), &file, (&selection, &late), emit))
         });
-        let mut blocks = Vec::new();
+        let (mut blocks, mut parts) =
+            (Vec::new(), target.repeat_budget().map(|budget| Parts::new(budget, &path)));
         let sending = async {
             while let Some((mut batch, records)) = packed.recv().await {
+                if let Some(parts) = &mut parts
+                    && !parts.admit(self, records, records == T::Packer::MOST_RECORDS).await?
+                {
+                    continue;
+                }
                 blocks.extend(shipper.insist(async || target.send(&mut batch).await).await?);
                 shipper.metrics.records.inc_by(records as u64);
             }
             target.make_durable().await
         };
         let (decoded, ()) = futures::try_join!(packing, sending)?;
+        match parts {
+            Some(parts) if decoded.is_ok() => _ = lock(&self.unreceipted).insert(path.clone(), parts),
+            Some(mut parts) => parts.note(self).await?,
+            None => {}
+        }
         let receipt = Receipt { blocks: T::HAS_BLOCKS.then_some(blocks), ..Receipt::plain(&path) };
         let decoded = decoded.map(|()| (receipt, began)).map_err(|cause| self.sink.unreadable(&path, cause));
         Ok(Outcome::Sent(path, decoded))
@@ -149,6 +163,10 @@ impl<T: Target> Steps<'_, T> {
             }
             return Err(error);
         }
+        let ended = Vec::from_iter(
+            receipts.iter().filter_map(|receipt| lock(&self.unreceipted).remove(&receipt.file)),
+        );
+        futures::future::try_join_all(ended.into_iter().map(|parts| parts.end(self))).await?;
         Ok(Outcome::Noted(receipts.into_iter().map(|receipt| receipt.file).collect()))
     }
 
@@ -173,7 +191,32 @@ impl<T: Target> Steps<'_, T> {
         Ok(answer)
     }
 
+    /// Names all that decides which records a file's batches have. The pseudonyms cannot change.
+    fn cut(&self) -> u64 {
+        let crate::Selection { filter, sample, .. } = &*self.shipper.options.selection;
+        siphasher::sip::SipHasher::new()
+            .hash(format!("{filter:?} {sample} {}", T::Packer::MOST_RECORDS).as_bytes())
+    }
+
     async fn await_sink(&self) -> anyhow::Result<()> {
         self.shipper.insist_on(self.sink, async || self.sink.top().await.map(drop)).await
+    }
+}
+
+impl<T: Target> BatchNotes for Steps<'_, T> {
+    async fn read_note(&self, path: &str) -> anyhow::Result<u64> {
+        self.shipper
+            .insist_on(self.sink, async || self.cursor.confirmed_batches(path, self.cut()).await)
+            .await
+    }
+
+    async fn write_note(&self, path: &str, batches: u64) -> anyhow::Result<()> {
+        self.shipper
+            .insist_on(self.sink, async || self.cursor.note_batches(path, self.cut(), batches).await)
+            .await
+    }
+
+    async fn delete_note(&self, path: &str) -> anyhow::Result<()> {
+        self.shipper.insist_on(self.sink, async || self.cursor.forget_batches(path).await).await
     }
 }

@@ -3,7 +3,7 @@
 //! A block that is gone may have been lost in a restore, or dropped or erased on purpose, or it may be about to come back.
 //! Nothing in the table tells which. So it is reported and its file is spared, until the operator chooses a [`Cure`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Mutex;
@@ -15,6 +15,7 @@ use crosstap_export::layout::RecordPath;
 use crosstap_report::spans_text;
 use crosstap_sink::{Block, Held, Receipt, ReceiptList, ShipperCursor, SinkError, off_thread};
 use crosstap_timing::CaptureTime;
+use crosstap_timing::spans::Spans;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -23,7 +24,7 @@ use super::amendment::{Amendment, ends_before};
 use super::batches;
 use super::hangs::{HUNG_AFTER, Pauses, within};
 use super::metrics::ShipperMetrics;
-use crate::clickhouse::{BlockList, BlockNamer, Inserter, Statement, doubling, thinning, times_of};
+use crate::clickhouse::{BlockList, BlockNamer, Inserter, Statement, doubling, straying, thinning, times_of};
 use crate::lock;
 use crate::target::DeliveryFailure;
 
@@ -65,6 +66,8 @@ pub struct Stock<'a> {
     has_compared: AtomicBool,
     /// See [`Statement::expired_before`].
     expired_before: AtomicU64,
+    /// See [`Statement::strays`].
+    strays: Mutex<Spans>,
     /// Whether it has withdrawn the receipt of a file that the table's rules had kept out, until somebody takes this.
     has_reopened: AtomicBool,
     /// Told of each round's end, so that a statement can name its lists at once.
@@ -83,6 +86,7 @@ struct Day {
     left_out_before: u64,
     missing: Vec<Block>,
     thinned: Vec<Block>,
+    strays: Vec<Block>,
     doubled: Vec<Block>,
 }
 
@@ -103,14 +107,19 @@ impl<'a> Stock<'a> {
             has_lists: false.into(),
             has_compared: false.into(),
             expired_before: 0.into(),
+            strays: Mutex::default(),
             has_reopened: false.into(),
             compared: Notify::new(),
         }
     }
 
     /// An earlier run's lists stand until their days have been compared.
-    pub fn resume(&self, Statement { lists, expired_before, .. }: Statement) {
+    pub fn resume(&self, Statement { lists, expired_before, strays, .. }: Statement) {
+        if self.has_compared() {
+            return;
+        }
         self.expired_before.store(expired_before, Ordering::Relaxed);
+        *lock(&self.strays) = strays;
         self.has_lists.fetch_or(!lists.is_empty(), Ordering::Relaxed);
         for (day, list) in lists {
             lock(&self.days).entry(day).or_default().list.get_or_insert(list);
@@ -133,6 +142,10 @@ impl<'a> Stock<'a> {
 
     pub fn expired_before(&self) -> u64 {
         self.expired_before.load(Ordering::Relaxed)
+    }
+
+    pub fn strays(&self) -> Spans {
+        lock(&self.strays).clone()
     }
 
     /// Whether files have lost their receipts since the last call, because the table's rules keep them now.
@@ -184,7 +197,9 @@ impl<'a> Stock<'a> {
                  the sink, run it with --accept-missing. Detached parts need only be attached{doubt}"
             );
         }
-        if let Some(text) = thinning(&times_of(&self.of_all_days(|day| &day.thinned))) {
+        if let Some(text) =
+            thinning(&times_of(&self.of_all_days(|day| &day.thinned))).or(straying(&self.strays()))
+        {
             bail!("the table {text}");
         }
         Ok(())
@@ -195,7 +210,8 @@ impl<'a> Stock<'a> {
         self.round(None).await?;
         let mut missing = self.of_all_days(|day| &day.missing);
         if cure != Cure::Refill {
-            missing.extend(self.of_all_days(|day| &day.thinned));
+            missing
+                .extend([self.of_all_days(|day| &day.thinned), self.of_all_days(|day| &day.strays)].concat());
         }
         missing.retain(|block| cure.covers(block));
         if missing.is_empty() {
@@ -212,6 +228,7 @@ impl<'a> Stock<'a> {
     pub async fn round(&self, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
         self.take_in_earlier_blocks().await?;
         self.take_in_earlier_expiry().await?;
+        self.take_in_strays().await?;
         let mut changed = std::mem::take(&mut *lock(self.written));
         changed.iter().for_each(|&day| lock(&self.days).entry(day).or_default().rules = None);
         let days = self.ask(self.cursor.receipt_days()).await?;
@@ -222,7 +239,9 @@ impl<'a> Stock<'a> {
         let (rules, tallies) = (self.table.rules().await?, self.table.tallies().await?);
         let is_whole = |list: &BlockList| list.whole_at == Some(tallies.of(&list.days));
         for day in (&days | &changed).into_iter().rev() {
-            let is_known = |own: &Day| own.rules == Some(rules) && own.list.as_ref().is_some_and(is_whole);
+            let is_known = |own: &Day| {
+                own.rules == Some(rules) && own.strays.is_empty() && own.list.as_ref().is_some_and(is_whole)
+            };
             if changed.contains(&day) || !lock(&self.days).get(&day).is_some_and(is_known) {
                 self.compare(day, rules, cure).await?;
             }
@@ -230,9 +249,11 @@ impl<'a> Stock<'a> {
         let deleted = self.ask(self.cursor.expired_before()).await?.unwrap_or(0);
         let expired_before = lock(&self.days).values().map(|day| day.left_out_before).fold(deleted, u64::max);
         self.expired_before.store(expired_before, Ordering::Relaxed);
+        *lock(&self.strays) = times_of(&self.of_all_days(|day| &day.strays));
         [&self.has_lists, &self.has_compared].iter().for_each(|flag| flag.store(true, Ordering::Relaxed));
         self.table.forget_earlier_rules();
-        let wrong = |day: &Day| (day.missing.len() + day.thinned.len() + day.doubled.len()) as i64;
+        let wrong =
+            |day: &Day| (day.missing.len() + day.thinned.len() + day.strays.len() + day.doubled.len()) as i64;
         self.metrics.missing_blocks.set(lock(&self.days).values().map(wrong).sum());
         Ok(())
     }
@@ -266,6 +287,25 @@ impl<'a> Stock<'a> {
         self.ask(self.cursor.note_expired_before(end)).await
     }
 
+    /// A cursor that has gone back together with its sink has forgotten blocks, whose records the cluster may export again.
+    async fn take_in_strays(&self) -> Result<(), DeliveryFailure> {
+        if self.has_compared() {
+            return Ok(());
+        }
+        let earlier = self.table.stated(&self.sink_id).await?.filter(|own| own.shipper == self.cursor.name());
+        let known = async |day| Ok(expected(&self.read(self.cursor.receipts_of_day(day)).await?));
+        for (day, list) in earlier.into_iter().flat_map(|own| own.lists) {
+            if !list.is_of(&known(day).await?) {
+                // In this order, since another share may be delivering.
+                let mut blocks = self.table.listed_blocks(&self.sink_id, day).await?;
+                let known = known(day).await?;
+                blocks.retain(|block| known.binary_search_by_key(&block.id, |own| own.id).is_err());
+                self.ask(self.cursor.note_strays(day, blocks)).await?;
+            }
+        }
+        Ok(())
+    }
+
     fn of_all_days(&self, blocks: impl Fn(&Day) -> &Vec<Block>) -> Vec<Block> {
         lock(&self.days).values().flat_map(|day| blocks(day).clone()).collect()
     }
@@ -281,7 +321,10 @@ impl<'a> Stock<'a> {
         let found = self.table.compare(&sought).await?;
         let present = Vec::from_iter(sought.iter().copied().filter(|block| found.has(block)));
         let lifetimes = self.table.lifetimes(&present).await?;
-        let amendment = Amendment { sought: &sought, found: &found, lifetimes, cure };
+        let known =
+            in_force(&lists).filter(|own| !own.is_stray()).flat_map(|own| own.blocks.iter().flatten());
+        let known = HashSet::from_iter(known.map(|block| block.id));
+        let amendment = Amendment { sought: &sought, known, found: &found, lifetimes, cure };
         // The receipts are about to forget those blocks.
         if let end @ 1.. = amendment.expired_before() {
             self.ask(self.cursor.note_expired_before(end)).await?;
@@ -308,6 +351,9 @@ impl<'a> Stock<'a> {
         let blocks = expected(&lists);
         let missing = Vec::from_iter(blocks.iter().copied().filter(|block| amendment.is_missing(block)));
         let thinned = Vec::from_iter(blocks.iter().copied().filter(|block| amendment.is_thinned(block)));
+        let strays =
+            in_force(&lists).filter(|own| own.is_stray()).flat_map(|own| own.blocks.iter().flatten());
+        let strays = strays.copied().collect();
         let left_out_before = ends_before(in_force(&lists).flat_map(left_out));
         self.expired_before.fetch_max(left_out_before, Ordering::Relaxed);
         // Later in a run, the table's copy may have gone back together with the records.
@@ -327,6 +373,7 @@ impl<'a> Stock<'a> {
                 left_out_before,
                 missing,
                 thinned,
+                strays,
                 doubled: found.doubled,
             },
         );

@@ -13,6 +13,7 @@
 //! shippers/NAME/accounted-from                                  the start for which that holds
 //! shippers/NAME/expired/1767225600                              empty: the table's rules may have deleted earlier rows
 //! shippers/NAME/gone-before                                     the minute before which records had left when it began
+//! shippers/NAME/parts/0123456789abcdef                          how many batches of a large file are confirmed
 //! shippers/NAME/lost/29500000-29500001                          empty: the target lacks records of these minutes
 //! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   receipts for that folder's files, one a line
 //! ```
@@ -25,6 +26,7 @@ mod late_gaps;
 mod losses;
 mod missing;
 mod oldest;
+mod parts;
 mod receipts;
 mod registration;
 mod targets;

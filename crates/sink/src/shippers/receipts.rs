@@ -24,6 +24,8 @@ use crate::SinkError;
 
 const DELIVERED: &str = "-";
 const WITHDRAWN: &str = "again";
+/// Stands for the unknown files of blocks that a table has got, and that the cursor has forgotten.
+const STRAY: &str = "stray";
 const DAY_SECONDS: u64 = 60 * DAY_MINUTES;
 const READS_AT_ONCE: usize = 16;
 
@@ -136,6 +138,15 @@ impl Receipt {
         Receipt { file: file.into(), blocks: None, is_withdrawn: false }
     }
 
+    pub fn is_stray(&self) -> bool {
+        last_part(&self.file) == STRAY
+    }
+
+    /// Makes stray blocks like any others that the table should have.
+    pub fn keep_strays(&mut self) {
+        self.file += "-kept";
+    }
+
     fn parse(folder: &str, line: &str) -> Option<Receipt> {
         let mut words = line.split(' ');
         let (file, state) = (format!("{folder}/{}", words.next()?), words.next());
@@ -190,6 +201,18 @@ impl ShipperCursor {
         let file = format!("{}/earlier", day_folder(RECORDS, day));
         let receipt = Receipt { blocks: Some(blocks), ..Receipt::plain(&file) };
         self.write_receipts(&format!("{file}.blocks"), [&receipt].into_iter()).await
+    }
+
+    /// Notes blocks of that day's files which an earlier run has listed in the table, and which no receipt names. It leaves out
+    /// those whose files may have expired.
+    pub async fn note_strays(&self, day: u64, mut blocks: Vec<Block>) -> Result<(), SinkError> {
+        let oldest =
+            self.accounted().await?.unwrap_or(u64::MAX).max(self.accounted_from().await?.unwrap_or(0));
+        blocks.retain(|block| block.first / 60 >= oldest);
+        let Some(first) = blocks.first().map(|block| block.id) else { return Ok(()) };
+        let file = format!("{}/{STRAY}", day_folder(RECORDS, day));
+        let receipt = Receipt { blocks: Some(blocks), ..Receipt::plain(&file) };
+        self.write_receipts(&format!("{file}-{first:016x}.blocks"), [&receipt].into_iter()).await
     }
 
     /// The days that have receipts, counted from the Unix epoch.

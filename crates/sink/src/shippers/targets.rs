@@ -30,6 +30,7 @@ impl ShipperCursor {
             self.delete_under(&self.path(RECORDS)).await?;
             self.forget_missing().await?;
             self.forget_expired().await?;
+            self.forget_parts().await?;
             self.forget_late_gaps().await?;
         }
         // Two that start together each find the other's mark. The slower must leave the winner's alone.
@@ -61,6 +62,7 @@ impl ShipperCursor {
             return Ok(());
         }
         self.forget_accounted().await?;
+        self.forget_parts().await?;
         self.forget_late_gaps().await?;
         self.delete_under(&self.path(RECORDS)).await
     }

@@ -254,3 +254,54 @@ fn a_mistyped_tap_and_a_table_that_would_lack_records_are_refused() {
     fail_with(&mut source.ship("--once --to clickhouse://127.0.0.1:1 --sample 2"), "every record");
     assert!(!source.sink().join("shippers").exists());
 }
+
+/// How many records a connection's messages have, by the last one's sequence number, which leaves out its own few.
+fn counted(stream: &[u8]) -> usize {
+    let (mut rest, mut count) = (stream, 0);
+    while let Some(&[_, _, high, low, _, _, _, _, a, b, c, d]) = rest.first_chunk() {
+        count = u32::from_be_bytes([a, b, c, d]) as usize;
+        rest = rest.get(u16::from_be_bytes([high, low]).into()..).unwrap_or_default();
+    }
+    count
+}
+
+#[test]
+fn a_kill_repeats_at_most_16384_records_over_tcp_and_loses_none() {
+    const FILE: usize = 30_000;
+    let mut source = Source::new();
+    ["a", "b", "c"].iter().for_each(|name| _ = source.add(name, FILE));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let start = || {
+        Job::start(&mut source.ship(&format!("--once --to ipfix+tcp://{}", listener.local_addr().unwrap())))
+    };
+    let (mut shipper, mut is_killed, mut records, mut connections) = (start(), false, 0, 0);
+    while let Some((mut link, _)) = wait_for("a connection", || {
+        listener.accept().ok().map(Some).or_else(|| (!shipper.is_running()).then_some(None))
+    }) {
+        let mut stream = Vec::new();
+        _ = link.read_to_end(&mut stream);
+        (records, connections) = (records + counted(&stream), connections + 1);
+        if !is_killed && records > 3 * FILE / 2 {
+            shipper.process.kill().unwrap();
+            (shipper, is_killed) = (start(), true);
+        }
+    }
+    shipper.succeeds();
+    // A message has under 20 records.
+    assert!((3 * FILE - 20 * connections..=3 * FILE + 16_384).contains(&records), "{records}");
+    assert!(!source.sink().join("shippers").read_dir().unwrap().any(|own| {
+        own.unwrap().path().join("parts").read_dir().is_ok_and(|mut notes| notes.next().is_some())
+    }));
+}
+
+#[test]
+fn each_share_has_its_own_domain() {
+    let (source, collector) = (Source::new(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let mut header = [0; 16];
+    succeed(
+        &mut source.ship(&format!("--once --share 2/3 --to ipfix://{}", collector.local_addr().unwrap())),
+    );
+    collector.recv(&mut header).unwrap();
+    assert_eq!(header[12..], 2u32.to_be_bytes());
+}

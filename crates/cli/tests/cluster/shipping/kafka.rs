@@ -142,3 +142,21 @@ fn a_shipper_stops_when_one_to_another_target_takes_its_cursor() {
     succeed(&mut source.ship(&format!("--once --name flows --to {}", kafka.topic)));
     assert!(earlier.succeeds().contains("Give each target its own --name\nstatus 3"));
 }
+
+#[test]
+fn pieces_that_begin_in_one_microsecond_have_keys_of_their_own() {
+    let Some(kafka) = Kafka::start() else { return };
+    let mut source = Source::new();
+    let first = source.maker.find(|record| record.partial_reasons.is_empty()).unwrap();
+    let late = [3, 4].map(|tap| {
+        let mut piece = crosstap_record::Record { resumed_from: Some(first.first_seen), ..first.clone() };
+        piece.c2s.taps = [tap].into_iter().collect();
+        piece
+    });
+    source.publish("pieces", &[&[first.clone()][..], &late].concat());
+    succeed(&mut source.ship(&format!("--to {} --once", kafka.topic)));
+    let messages = wait_for("the consumer", || Some(kafka.messages()).filter(|all| all.len() == 3));
+    let keys = std::collections::BTreeSet::from_iter(messages.iter().map(|(key, _)| key));
+    assert_eq!(keys.len(), 3);
+    assert_eq!(keys.first().unwrap().split(' ').count(), 4, "a whole record's key is as it was");
+}

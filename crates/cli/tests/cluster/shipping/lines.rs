@@ -189,3 +189,28 @@ fn root_leaves_no_cursor_in_another_users_sink() {
     give_to("0");
     assert_eq!(json_lines(&succeed(&mut source.ship("--to - --once"))), source.lines());
 }
+
+#[test]
+fn shares_on_one_pipe_garble_no_line_and_neither_does_a_kill() {
+    let mut source = Source::new();
+    (0..8).for_each(|number| _ = source.add(&format!("n{number}"), 600));
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let start = |share: &str| {
+        source
+            .ship(&format!("--to - --once --share {share}"))
+            .stdout(writer.try_clone().unwrap())
+            .spawn()
+            .unwrap()
+    };
+    let (mut killed, mut printed) = (start("1/1"), vec![0; 100_000]);
+    reader.read_exact(&mut printed).unwrap();
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    let shares = ["1/2", "2/2"].map(start);
+    drop(writer);
+    reader.read_to_end(&mut printed).unwrap();
+    assert!(shares.into_iter().all(|mut share| share.wait().unwrap().success()));
+    let mut lines = Vec::from_iter(String::from_utf8_lossy(&printed).lines().map(String::from));
+    lines.sort_unstable();
+    lines.dedup();
+    assert_same_lines(&lines, &source.lines(), "the pipe");
+}

@@ -401,3 +401,36 @@ fn a_refill_by_one_share_delivers_the_files_of_all() {
     succeed(&mut rig.ship("--refill --share 2/2"));
     assert_eq!(look_up(&rig.table, ""), rig.source.lines());
 }
+
+#[test]
+fn rows_that_a_restored_sink_does_not_know_of_are_reported_until_they_are_kept_or_dropped() {
+    for is_kept in [false, true] {
+        let Some(mut rig) = Rig::start() else { return };
+        let (sink, backup) = (rig.source.sink(), rig.source.sink().with_file_name("backup"));
+        rig.add_day(1);
+        succeed(&mut rig.ship("--once"));
+        succeed(std::process::Command::new("cp").arg("-r").args([&sink, &backup]));
+        rig.source.maker.time = day_start(2);
+        let records = Vec::from_iter(rig.source.maker.by_ref().take(3));
+        rig.source.publish("analyze-0-7", &records);
+        succeed(&mut rig.ship("--once"));
+        // Receipts that are only lost come again.
+        std::fs::remove_dir_all(sink.join("shippers/archive/connections/2026-01-03")).unwrap();
+        rig.assert_whole();
+
+        std::fs::remove_dir_all(&sink).and_then(|()| std::fs::rename(&backup, &sink)).unwrap();
+        rig.source.publish("analyze-0-8", &records[..1]);
+        for mut command in [rig.ship("--refill"), rig.search(""), rig.ship("--once")] {
+            fail_with(&mut command, "rows of 2026-01-03 23:59 that the sink does not know of");
+        }
+        assert_eq!(look_up(&rig.table, "--to 2026-01-03").len(), 3);
+        if is_kept {
+            succeed(&mut rig.ship("--accept-missing"));
+            assert_eq!(look_up(&rig.table, "").len(), 7);
+        } else {
+            rig.alter("DROP PARTITION '2026-01-03'");
+            succeed(&mut rig.ship("--refill"));
+            rig.assert_whole();
+        }
+    }
+}
