@@ -15,3 +15,5 @@ An audit by each reader would be immediate, but lists every minute, which is wha
 `late_and_abandoned_traffic_shows_once_the_writer_has_come_round` changes its sink's first minutes, so that sink now begins a day earlier. Its assertions are the same.
 
 **Cost.** The leader audits two spans of ten minutes at each step, and the empty parts around them. A long report reads a sink's first day from shorter digests, and up to 11 minutes one by one. Neither was timed.
+
+**What is left.** If nothing in the sink shows a loss until after its digest was made, long reports miss it until the leader's round comes by, which takes one span at each step.
