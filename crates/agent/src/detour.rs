@@ -22,6 +22,9 @@ const ATTEMPT_LIMIT: Duration = crosstap_timing::NEW_LINK.times(2).to_duration()
 /// A detour is kept for so long, since each change of the way sends the uncommitted slices again.
 const LEAST_STAY: Duration = Duration::from_secs(10);
 
+/// The way to a host is cut if its SYNs, of which ten go out a second, get no answer for so long.
+const CUT: Duration = Duration::from_millis(500);
+
 /// What all links of one tap share.
 pub struct Detours {
     shared: Arc<SharedTap>,
@@ -66,6 +69,20 @@ impl Detours {
             sleep(pause).await;
             pause = PAUSES[1].min(2 * pause);
         }
+    }
+
+    /// Whether the way to `node` is cut. If so, it returns once that is quick again, and a link has had the time to show it.
+    pub async fn wait_out_cut(&self, node: usize, round_trip: Duration) -> bool {
+        let (target, quick) = (self.shared.target(node), 2 * (HEAD_START + round_trip));
+        let began = Instant::now();
+        if !self.client.is_reachable(&target).await || began.elapsed() < CUT + quick {
+            return false;
+        }
+        // A full queue answers late too, and then again.
+        while tokio::join!(timeout(quick, self.client.is_reachable(&target)), sleep(quick)).0.is_err() {
+            sleep(CUT).await;
+        }
+        true
     }
 
     /// Returns when a detour to `node` should end.

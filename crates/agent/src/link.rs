@@ -81,6 +81,9 @@ impl NodeLink {
                     next = Some(detour);
                     (Trouble::Lost, io::Error::other("it does not answer"))
                 }
+                () = until_stale(detours, node, transit.to_duration(), doubt.subscribe()), if !is_relayed => {
+                    (Trouble::Lost, io::Error::other("its link has not recovered from a cut"))
+                }
                 () = detours.until_needless(node), if is_relayed => {
                     (Trouble::Lost, io::Error::other("the detour is no longer needed"))
                 }
@@ -234,6 +237,20 @@ async fn find_detour(
             _ = doubt.wait_for(|&is_doubtful| !is_doubtful) => {}
             detour = detours.find(node, round_trip) => return detour,
         }
+    }
+}
+
+/// Returns if the link is doubtful after a cut has healed, since TCP may wait for seconds before it repeats what was lost.
+/// The node's old messages may come first.
+async fn until_stale(detours: &Detours, node: usize, round_trip: Duration, mut doubt: watch::Receiver<bool>) {
+    loop {
+        _ = doubt.wait_for(|&is_doubtful| is_doubtful).await;
+        if detours.wait_out_cut(node, round_trip).await
+            && timeout(DOUBTFUL, doubt.wait_for(|&is_doubtful| is_doubtful)).await.is_ok()
+        {
+            return;
+        }
+        _ = doubt.wait_for(|&is_doubtful| !is_doubtful).await;
     }
 }
 

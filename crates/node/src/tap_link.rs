@@ -153,9 +153,8 @@ async fn read_welcome(
         let before_bytes = reader.partial_bytes();
         let received = timeout(SENDING_INTERVAL, reader.recv(MAX_FEED_FRAME_BYTES)).await;
         if received.is_err() && reader.partial_bytes() == before_bytes {
-            if silent.is_zero() {
-                tell_unheard();
-            }
+            // After a cut, the first comes among old messages that end the tap's doubt.
+            tell_unheard();
             silent += SENDING_INTERVAL;
         } else if silent > Duration::ZERO {
             tracing::debug!(tap = name, ms = std::mem::take(&mut silent).as_millis(), "silence");
