@@ -7,6 +7,7 @@ mod messages;
 mod shards;
 mod survey;
 mod surveyor;
+mod taps;
 
 pub use messages::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, NodeReply, Question, ShardAnswer};
 pub use shards::ShardFinder;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
 use crosstap_record::Record;
 use crosstap_report::RecordFilter;
@@ -31,6 +32,8 @@ pub struct NodeAnswer {
     pub has_more_to_join: bool,
     /// Whether records that have left these shards may not be in the sink yet.
     pub is_sink_behind: bool,
+    /// The taps that have had a gap so lately that a connection which was last active in it would still be open.
+    pub with_gaps: Vec<TapId>,
 }
 
 /// An answer, or why the node gives none.
@@ -45,4 +48,6 @@ pub struct ShardAnswer {
     pub records: Vec<Record>,
     /// The names of the NATs, by id. A node's list changes with its configuration.
     pub nats: Vec<String>,
+    /// The taps of which it has yet to get some packets before `position`.
+    pub owing: Vec<TapId>,
 }

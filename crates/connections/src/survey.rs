@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use crosstap_export::Labels;
 use crosstap_export::columns::Vocabulary;
 use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::status::TapStatus;
 use crosstap_record::{NatLeg, Record};
 use crosstap_report::{OpenPieces, StillOpen};
 use crosstap_timing::CaptureTime;
 
+use crate::taps::{Lack, LackingTaps};
 use crate::{NodeAnswer, ShardAnswer};
 
 /// A message names so many runs of shards at most.
@@ -56,13 +58,14 @@ impl Survey {
     }
 
     /// Each of `answers` is a node's, or says why that node gave none. The first `shard_count` shards should answer.
-    pub fn of(shard_count: u16, answers: Vec<Result<NodeAnswer, String>>) -> Survey {
+    pub fn of(shard_count: u16, states: &[TapStatus], answers: Vec<Result<NodeAnswer, String>>) -> Survey {
         let (mut all, mut failures) = (NodeAnswer::default(), Vec::new());
         for answer in answers {
             let Ok(answer) = answer.map_err(|failure| failures.push(failure)) else { continue };
             // A tap keeps its id, so the longest list has all the others' names.
             all.taps = std::cmp::max_by_key(all.taps, answer.taps, Vec::len);
             all.shards.extend(answer.shards);
+            all.with_gaps.extend(answer.with_gaps);
             all.has_more |= answer.has_more;
             all.has_more_to_join |= answer.has_more_to_join;
             all.is_sink_behind |= answer.is_sink_behind;
@@ -84,6 +87,11 @@ impl Survey {
                  there, and those that resumed may lack pieces".into()
             }),
         ];
+        let mut lacking = LackingTaps::of_states(states);
+        let owing = shards.values().flat_map(|answer| &answer.owing).map(|&tap| (tap, Lack::Behind));
+        for (tap, lack) in owing.chain(all.with_gaps.iter().map(|&tap| (tap, Lack::Gap))) {
+            lacking.add(all.taps.get(usize::from(tap)).map_or("?", String::as_str), lack);
+        }
         let taps = all.taps.into_iter().map(|name| (name, String::new())).collect();
         let mut labels = Labels::new(taps, Default::default());
         Survey {
@@ -98,7 +106,7 @@ impl Survey {
                 labels,
             },
             has_more: all.has_more,
-            doubts: doubts.into_iter().flatten().collect(),
+            doubts: doubts.into_iter().flatten().chain(lacking.doubts()).collect(),
         }
     }
 }
@@ -139,22 +147,42 @@ mod tests {
     }
 
     fn answer(shards: &[u16], position: CaptureTime) -> Result<NodeAnswer, String> {
-        let shard = |&id| ShardAnswer { shard: ShardId(id), position, records: Vec::new(), nats: Vec::new() };
+        let shard = |&id| ShardAnswer {
+            shard: ShardId(id),
+            position,
+            records: Vec::new(),
+            nats: Vec::new(),
+            owing: Vec::new(),
+        };
         Ok(NodeAnswer { shards: shards.iter().map(shard).collect(), ..NodeAnswer::default() })
     }
 
     #[test]
     fn shards_without_an_answer_are_named_with_the_cause() {
-        let survey = Survey::of(6, vec![answer(&[0, 4], at(7)), Err("node n2: no answer".into())]);
+        let survey = Survey::of(6, &[], vec![answer(&[0, 4], at(7)), Err("node n2: no answer".into())]);
         let doubt =
             "4 of 6 shards did not answer, so their connections are unknown: 1-3, 5. node n2: no answer";
         assert_eq!(survey.doubts, [doubt]);
     }
 
     #[test]
+    fn a_tap_is_named_while_any_shard_awaits_its_packets_and_just_after_its_gap() {
+        let doubts = |owing: &[u16], with_gaps: &[u16]| {
+            let mut answer = answer(&[0, 1], at(9)).unwrap();
+            answer.taps = ["a", "b", "c"].map(String::from).into();
+            (answer.shards[1].owing, answer.with_gaps) = (owing.into(), with_gaps.into());
+            let all = Survey::of(2, &[], vec![Ok(answer)]).doubts;
+            Vec::from_iter(all.iter().map(|doubt| doubt.split_once(", so ").unwrap().0.to_owned()))
+        };
+        assert_eq!(doubts(&[], &[]), [""; 0]);
+        assert_eq!(doubts(&[1], &[1, 2]), ["tap b is behind", "tap c has just had a gap"]);
+    }
+
+    #[test]
     fn a_moved_shard_counts_once_and_its_old_owner_is_not_missed() {
         let survey = Survey::of(
             2,
+            &[],
             vec![answer(&[0, 1], at(9)), answer(&[1], at(7)), Err("node n3: no answer".into())],
         );
         assert_eq!((survey.position, survey.doubts), (Some(at(9)), vec![]));

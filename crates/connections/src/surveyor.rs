@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use crosstap_net::{AdminClient, Client, MAX_ADMIN_FRAME_BYTES, Service};
 use crosstap_protocol::messages;
-use crosstap_protocol::status::NodeStatus;
+use crosstap_protocol::status::{NodeStatus, Status};
 use crosstap_report::{RecordFilter, ReportError};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -44,12 +44,10 @@ impl Surveyor {
             let known = crosstap_config::some_of(&taps);
             bail!(ReportError::UnknownName(format!("the cluster has no tap {name:?}. Its taps: {known}")));
         }
-        let nodes: Vec<_> = status.nodes.iter().filter(|node| node.up || node.shards > 0).collect();
-        let running = status.shards - status.paused_shards;
         // Two legs of a NAT make one row.
-        let mut survey = self.ask_all(&nodes, running, filter.clone(), rows.saturating_mul(2)).await;
+        let mut survey = self.ask_all(&status, filter.clone(), rows.saturating_mul(2)).await;
         if let Some(of_legs) = RecordFilter::of_other_legs(survey.pieces.records.iter()) {
-            survey.add_other_legs(self.ask_all(&nodes, running, of_legs, MAX_ROWS).await);
+            survey.add_other_legs(self.ask_all(&status, of_legs, MAX_ROWS).await);
         }
         survey.doubts.extend(describe_pause(
             self.shards.as_ref().and_then(|shards| shards.shard_of(filter)),
@@ -59,12 +57,15 @@ impl Surveyor {
         Ok(survey)
     }
 
-    async fn ask_all(&self, nodes: &[&NodeStatus], shards: u16, filter: RecordFilter, rows: usize) -> Survey {
+    async fn ask_all(&self, status: &Status, filter: RecordFilter, rows: usize) -> Survey {
+        let nodes: Vec<_> = status.nodes.iter().filter(|node| node.up || node.shards > 0).collect();
         let question = &Question { filter, rows: rows.min(MAX_ROWS / nodes.len().max(1)) };
         let answers = nodes.iter().map(|node| async move {
             self.ask_node(node, question).await.map_err(|error| format!("{error:#}"))
         });
-        Survey::of(shards, join_all(answers).await)
+        // Nothing is open after a run, whatever has become of its taps.
+        let taps = if status.finished { &[][..] } else { &status.taps };
+        Survey::of(status.shards - status.paused_shards, taps, join_all(answers).await)
     }
 
     async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<NodeAnswer> {

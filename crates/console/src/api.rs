@@ -17,7 +17,7 @@ use crosstap_export::layout::minute_start;
 use crosstap_report::text::Value;
 use crosstap_report::{
     RecordFilter, RecordStore, ReportError, ReportKind, ReportTable, TimeRange, Verdict, first_minute,
-    latest_minute, pause_notes, port_of, reached, report_with_open,
+    lack_notes, latest_minute, port_of, reached, report_with_open,
 };
 use crosstap_sink::{Sink, SinkError};
 use crosstap_timing::Micros;
@@ -164,7 +164,7 @@ async fn records(
     };
     let last_seen = TimeRange { to: filter.time.to.filter(|_| !joined && !filter.active), ..filter.time };
     let (in_time, notes, (unshipped, unchecked)) =
-        tokio::join!(search, pause_notes(&sink, filter.time, None), check_shipped(&api, last_seen));
+        tokio::join!(search, lack_notes(&sink, filter.time, None), check_shipped(&api, last_seen));
     found.problems.extend(unshipped.or(verdict.problem));
     let stopped_by = match in_time {
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,

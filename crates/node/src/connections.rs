@@ -12,7 +12,7 @@ use crosstap_connections::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, NodeReply
 use crosstap_export::Labels;
 use crosstap_export::layout::RECORDS;
 use crosstap_net::TlsLink;
-use crosstap_packet::{FlowKey, Side};
+use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_protocol::messages;
 use crosstap_record::Record;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
@@ -84,9 +84,14 @@ async fn answer(
     services.node.input(Input::Hasten);
     let state = services.consensus.state();
     let is_sink_behind = timeout_at(deadline, await_closed(&shards, state.clone())).await != Ok(Some(()));
-    let taps = state.borrow().0.current().taps.iter().map(|tap| tap.spec.name.clone()).collect();
+    let cluster = state.borrow().0.current();
+    let has_gap = |&tap: &TapId| {
+        let closed_at = cluster.latest_gap(tap).map(|gap| cluster.settings.schedule.deadline(gap.end));
+        !cluster.is_finished() && shards.iter().any(|shard| Some(shard.position) < closed_at)
+    };
     NodeAnswer {
-        taps,
+        taps: cluster.taps.iter().map(|tap| tap.spec.name.clone()).collect(),
+        with_gaps: (0..cluster.taps.len() as TapId).filter(has_gap).collect(),
         shards,
         has_more: query.matches.is_exceeded(),
         has_more_to_join: query.to_join.is_exceeded(),
@@ -158,7 +163,8 @@ impl Search {
             Scanned::Whole { shard, position } => {
                 let records = std::mem::take(&mut self.found).into_values().collect();
                 let nats = inspection.labels.nat_names().map(String::from).collect();
-                _ = self.finished.send(ShardAnswer { shard, position, records, nats });
+                let owing = std::mem::take(&mut inspection.owing);
+                _ = self.finished.send(ShardAnswer { shard, position, records, nats, owing });
             }
         }
         !self.finished.is_closed()

@@ -1,7 +1,8 @@
 //! The leader keeps its statement of the cluster's [`Progress`] in the sink, and its counts of files. By those,
 //! readers judge their answers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,10 +36,12 @@ impl ProgressWriter {
         let inherited = node.ask(|node| Unpublished::of(node.cluster(), |_| true)).await?;
         let mut published = PublishedTime::default();
         let mut waiting = WaitingFiles::default();
+        let mut owing = OwingTaps::default();
         let mut counts = CountsWriter { cluster_id, written: None };
         loop {
             let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
             let gaps_before = published.advance(&cluster);
+            let owing_taps = owing.follow(&cluster, gaps_before);
             let has_stuck_file = waiting.have_stuck(&cluster, Instant::now());
             if status.is_leaders_view() {
                 let is_late = status.overdue_records > 0
@@ -48,6 +51,7 @@ impl ProgressWriter {
                 let (version, id, files) = (cluster.version, cluster.sink.id(), cluster.published.clone());
                 // After a long outage the outbox has many files.
                 let progress = off_thread(move || progress(&cluster, &status, is_late, gaps_before)).await;
+                let progress = Progress { owing_taps, ..progress };
                 let write = sink.put_statement(id, async move |sink| progress.write(sink).await);
                 if tokio::join!(write, counts.write(&sink, id, files)).0 {
                     self.stated.send_replace(version);
@@ -141,6 +145,28 @@ impl PublishedTime {
     }
 }
 
+/// The time that each tap has owed, by its name. It counts until the sink has the files of the commits that paid it.
+#[derive(Default)]
+struct OwingTaps(BTreeMap<String, Range<CaptureTime>>);
+
+impl OwingTaps {
+    /// Returns where each tap's time begins. The sink has every file of the time before `published`.
+    fn follow(&mut self, cluster: &ClusterState, published: CaptureTime) -> BTreeMap<String, CaptureTime> {
+        // The time can be set back.
+        let highest = cluster.highest_position();
+        self.0.retain(|_, owed| published < owed.end && owed.end <= highest && !cluster.is_finished());
+        for (&shard, debts) in &cluster.owed {
+            let position = cluster.shard(shard).position;
+            for &tap in &debts.taps {
+                let name = cluster.taps[usize::from(tap)].spec.name.clone();
+                let owed = self.0.entry(name).or_insert(debts.from..position);
+                *owed = owed.start.min(debts.from).max(published.min(debts.from))..owed.end.max(position);
+            }
+        }
+        self.0.iter().map(|(name, owed)| (name.clone(), owed.start)).collect()
+    }
+}
+
 fn progress(
     cluster: &ClusterState,
     status: &Status,
@@ -157,6 +183,10 @@ fn progress(
         },
         gaps_before: if cluster.is_idle() { CaptureTime::ZERO } else { gaps_before },
         last_files: cluster.last_files.paths().map(String::from).collect(),
+        latest_gaps: (0..)
+            .zip(cluster.taps.iter())
+            .filter_map(|(id, tap)| Some((tap.spec.name.clone(), cluster.latest_gap(id)?)))
+            .collect(),
         ..Progress::default()
     };
     let frozen = status.stopped_shards.iter().filter(|shard| shard.frozen).map(|shard| shard.since);

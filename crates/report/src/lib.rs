@@ -13,6 +13,7 @@ mod error;
 mod explain;
 mod health;
 mod joined;
+mod lacks;
 mod late;
 mod links;
 mod load;
@@ -50,10 +51,10 @@ pub use explain::Explanation;
 pub use joined::{
     JoinLimits, JoinedConnection, OpenPieces, Translation, Unpaired, find_connections, relabel,
 };
+pub use lacks::lack_notes;
 pub use load::{first_minute, latest_minute, reached};
 pub use lookup::{FoundRecords, RecordFilter, find_records};
 pub use nats::undeclared_note;
-pub use pauses::pause_notes;
 pub use query::{By, Query, ReportKind};
 pub use report::{report, report_with_open};
 pub use store::RecordStore;

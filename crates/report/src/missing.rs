@@ -86,6 +86,15 @@ impl MissingTaps {
         MissingTaps { taps: taps.collect(), range, ..MissingTaps::default() }
     }
 
+    /// Keeps only the spells within `times` whose packets no record has.
+    pub fn lacking_within(self, times: Range<CaptureTime>) -> MissingTaps {
+        let MissingTaps { mut taps, range, .. } = self.part(times);
+        for tap in taps.values_mut() {
+            tap.spells.retain(|cause, _| matches!(cause, AbsenceKind::Gap | AbsenceKind::Untimed));
+        }
+        MissingTaps { taps, range, ..self }
+    }
+
     /// Minutes come in order.
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         self.add_earlier_minutes(minute, summary);

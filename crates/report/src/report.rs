@@ -71,9 +71,9 @@ pub async fn report_with_open(
     let earlier = Earlier::of(query, by)?;
     let mut table = match query.ranked_connections() {
         Some(filter) => {
-            let paused = pauses::pause_notes(sink, filter.time, None).await?;
+            let lacks = crate::lack_notes(sink, filter.time, None).await?;
             let mut table = affected::rank(sink, filter, by, query.limit.unwrap_or(usize::MAX), open).await?;
-            table.notes.extend(paused);
+            table.notes.extend(lacks);
             table
         }
         None => tabulate(sink, blank, &[]).await?,

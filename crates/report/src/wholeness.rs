@@ -11,6 +11,7 @@ use crosstap_sink::{FileKind, Pace, Progress, Sink, SinkError, Stated};
 use crosstap_timing::spans::Spans;
 use crosstap_timing::{CaptureTime, DEFAULT_BATCH, EXPORT_ALLOWANCE, Micros, SECOND};
 
+use crate::explain::listed;
 use crate::text::Value;
 use crate::{RecordFilter, TimeRange};
 
@@ -94,7 +95,30 @@ impl Evidence {
 
     /// Judges an answer from the records that pass `filter`.
     pub fn of_search(&self, filter: &RecordFilter, is_joined: bool) -> Verdict {
-        self.judge(FileKind::Records, filter.time, is_joined || filter.active)
+        let mut verdict = self.judge(FileKind::Records, filter.time, is_joined || filter.active);
+        let Stated::Progress { progress, .. } = &self.stated else { return verdict };
+        let mut notes = Vec::from_iter(verdict.note);
+        let end = filter.covered(is_joined).end;
+        let owing = || progress.owing_taps.iter().filter(|&(_, &from)| from < end);
+        if let Some(&from) = owing().map(|(_, from)| from).min() {
+            let cause = match &Vec::from_iter(owing().map(|(name, _)| name.as_str()))[..] {
+                [name] => format!("tap {name} is behind"),
+                names => format!("taps {} are behind", listed(names)),
+            };
+            let Verdict { problem, note } = self.unwritten(&cause, from, filter.time);
+            verdict.problem = verdict.problem.or(problem);
+            notes.extend(note);
+        }
+        if self.writer == Writer::Shipper {
+            let asked = filter.time.covered(false);
+            let gaps =
+                progress.latest_gaps.iter().filter(|(_, gap)| gap.start < asked.end && asked.start < gap.end);
+            notes.extend(gaps.map(|(name, gap)| {
+                let [from, to] = [gap.start, gap.end].map(time_text);
+                format!("Tap {name} was last missing from {from} to {to}.")
+            }));
+        }
+        Verdict { note: (!notes.is_empty()).then(|| notes.join(" ")), ..verdict }
     }
 
     fn is_silent(&self) -> bool {
@@ -142,13 +166,19 @@ impl Evidence {
             (Writer::Shipper, false) => "the shipper or its cluster is behind, or that cluster has stopped",
             (Writer::Shipper, true) => "no shipper has reached the table of late",
         };
-        let since = match progress.open_from {
+        self.unwritten(cause, progress.open_from, time)
+    }
+
+    /// The verdict on a question about `time`, while files of the time from `open_from` on are yet to be written.
+    fn unwritten(&self, cause: &str, open_from: CaptureTime, time: TimeRange) -> Verdict {
+        let since = match open_from {
             CaptureTime::ZERO => String::new(),
             from => format!(" from {} on", time_text(from)),
         };
         // A cluster that was switched off, and a backup of its sink, stay silent for good. Reading all of those is no error.
-        if time.to > Some(progress.open_from) {
-            problem(format!("{cause}, so files may be missing{since}"))
+        if time.to > Some(open_from) {
+            let text = format!("{cause}, so files may be missing{since}");
+            Verdict { problem: Some(Problem { location: self.location.clone(), text }), note: None }
         } else {
             Verdict { problem: None, note: Some(format!("The answer may not be whole{since}: {cause}.")) }
         }
@@ -205,6 +235,27 @@ mod tests {
     fn an_answer_gives_the_time_at_which_a_finished_writer_was_last_heard_of() {
         let answers = [0..10, 0..11, 0..u64::MAX].map(|minutes| doubts(Pace::Finished, 10, 0..0, minutes));
         assert_eq!(answers, [(false, false), (false, true), (false, true)]);
+    }
+
+    #[test]
+    fn a_search_names_a_tap_that_owes_time_of_its_range_and_no_other_search_does() {
+        let mut progress =
+            Progress { pace: Pace::OnTime, open_from: minute_start(10), ..Progress::default() };
+        progress.owing_taps.insert("b".into(), minute_start(8));
+        progress.latest_gaps.insert("c".into(), minute_start(2)..minute_start(3));
+        let ask = |writer, from: u64, to: Option<u64>| {
+            let stated = Stated::Progress { progress: progress.clone(), age: Duration::ZERO };
+            let time = TimeRange { from: Some(minute_start(from)), to: to.map(minute_start) };
+            let filter = RecordFilter { time, ..RecordFilter::default() };
+            Evidence { writer, location: String::new(), stated }.of_search(&filter, false)
+        };
+        for writer in [Writer::Cluster, Writer::Shipper] {
+            assert_eq!(ask(writer, 3, Some(8)), Verdict::default());
+            assert!(ask(writer, 3, Some(9)).problem.unwrap().text.starts_with("tap b is behind"));
+            let Verdict { problem, note } = ask(writer, 3, None);
+            assert!(problem.is_none() && note.unwrap().ends_with("00:08:00Z on: tap b is behind."));
+        }
+        assert!(ask(Writer::Shipper, 0, Some(8)).note.unwrap().starts_with("Tap c was last missing from"));
     }
 
     #[test]

@@ -2,6 +2,8 @@
 //!
 //! Listings show that a file has gone, but not that one has never arrived. Only the writer knows that.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use crosstap_host::sealed::{seal, unseal};
@@ -31,6 +33,12 @@ pub struct Progress {
     /// When a writer that had finished was last heard of, if it has fallen silent. It may have got more input since.
     #[serde(default)]
     pub last_heard: Option<SystemTime>,
+    /// The taps that the cluster has gone on without, and whose packets from these times on may yet come.
+    #[serde(default)]
+    pub owing_taps: BTreeMap<String, CaptureTime>,
+    /// The latest gap of each tap that has had one. A sink's summaries have them all, but a table has no summaries.
+    #[serde(default)]
+    pub latest_gaps: BTreeMap<String, Range<CaptureTime>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

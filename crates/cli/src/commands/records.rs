@@ -11,7 +11,7 @@ use crosstap_export::{Labels, Problem};
 use crosstap_output::{TableSearch, Tables};
 use crosstap_record::Record;
 use crosstap_report::{
-    JoinLimits, RecordFilter, RecordStore, TimeRange, find_connections, find_records, pause_notes,
+    JoinLimits, RecordFilter, RecordStore, TimeRange, find_connections, find_records, lack_notes,
 };
 use crosstap_sink::{Sink, WalkOrder};
 use crosstap_timing::{MICROSECOND, Micros};
@@ -26,7 +26,7 @@ use crate::pseudonyms::PseudonymArgs;
 
 /// Only summaries record pauses.
 const NO_PAUSES: &str = "A table does not show when shards were paused for overload, which leaves packets in no record. \
-    The same search in the sink names the pauses.";
+    The same search in the sink names the pauses, and all gaps of the taps.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -116,7 +116,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Searched::Sink(sink) => {
             notes.extend(args.filter.expiry_note(sink).await?);
             if printed < limit {
-                notes.extend(pause_notes(sink, args.filter.time, shard).await?);
+                notes.extend(lack_notes(sink, args.filter.time, shard).await?);
             }
         }
         Searched::Table(table) => {

@@ -226,3 +226,53 @@ fn answers_are_whole_however_long_the_commit_interval_is() {
         succeed(&mut rig.command("connections"));
     }
 }
+
+#[test]
+fn searches_name_a_tap_that_has_stalled_or_died_but_none_before_that() {
+    let [batch, commit_interval] = [250, 500].map(Duration::from_millis);
+    let max_lag = Duration::from_secs(600);
+    let settings = crosstap_config::Config {
+        batch,
+        commit_interval,
+        max_lag,
+        idle_timeout: IDLE_TIMEOUT,
+        ..Default::default()
+    };
+    let mut rig = Rig::with_settings(1, &["a", "b"], settings);
+    let (_a, _clients) = Clients::start(&rig, 2);
+    let (mut b, _pipe) = LivePipe::start(&mut rig.command("tap --name b --read - --live"));
+    wait_for_rows(&rig, "", |rows| rows.len() == 2);
+    let sound = capture_now().floor(SECOND) + SECOND..capture_now().floor(SECOND) + 2 * SECOND;
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed > sound.end + SECOND).unwrap();
+    let wait_for_doubt = |mut command: std::process::Command, doubt: &str, is_success: bool| {
+        let began = Instant::now();
+        loop {
+            let output = command.output().unwrap();
+            if String::from_utf8_lossy(&output.stderr).contains(doubt) {
+                return assert_eq!(output.status.success(), is_success, "{output:?}");
+            }
+            assert!(began.elapsed() < LIMIT, "{doubt}: {output:?}");
+            thread::sleep(Duration::from_millis(200));
+        }
+    };
+    let records = |range: &str| {
+        let mut command = crosstap(&format!("records {range}"));
+        command.arg(rig.sink());
+        command
+    };
+
+    b.process.signal(rustix::process::Signal::STOP).unwrap();
+    wait_for_doubt(rig.command("connections"), "tap b is not heard", false);
+    wait_for_doubt(records(""), "tap b is behind", true);
+    wait_for_doubt(records("--to 2100-01-01"), "tap b is behind", false);
+
+    b.process.signal(rustix::process::Signal::CONT).unwrap();
+    wait_for_rows(&rig, "", |rows| rows.len() == 2);
+    b.terminate();
+    wait_for_doubt(rig.command("connections"), "tap b is missing", false);
+    wait_for_doubt(records(""), "Connections that only a missing tap would have seen", true);
+    let [from, to] =
+        [sound.start, sound.end].map(|time| crosstap_report::text::Value::Time(time).for_table());
+    let text = succeed(&mut records(&format!("--from {from} --to {to}")));
+    assert!(!text.to_lowercase().contains("tap b"), "{text}");
+}

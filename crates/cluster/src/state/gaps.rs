@@ -39,6 +39,11 @@ impl ClusterState {
         earlier.saturating_add(self.missed.get(&tap).map_or(Micros::ZERO, |missed| missed.total))
     }
 
+    /// The last gap that any shard has committed for the tap.
+    pub fn latest_gap(&self, tap: TapId) -> Option<Range<CaptureTime>> {
+        self.missed.get(&tap)?.recent.iter().last()
+    }
+
     /// Takes a commit's gaps, before its shards move on.
     pub(super) fn add_missed(&mut self, gaps: &BTreeMap<TapId, Spans>) {
         if gaps.is_empty() {

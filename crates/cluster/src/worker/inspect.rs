@@ -5,6 +5,7 @@ use std::sync::Arc;
 pub use crosstap_conntrack::Inspector;
 use crosstap_conntrack::{ScanCursor, Schedule};
 use crosstap_export::Labels;
+use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
 use crosstap_timing::CaptureTime;
 
@@ -38,6 +39,8 @@ pub struct Inspection {
     /// Names the taps in its records.
     pub labels: Arc<Labels>,
     position: CaptureTime,
+    /// The taps whose packets the shard has gone on without, and still awaits.
+    pub owing: Vec<TapId>,
 }
 
 /// What has become of a shard in one [`Inspection`].
@@ -79,6 +82,7 @@ impl Workers {
             Some(shard) if shard.is_lent() || self.is_commit_waiting() => NextPart::Later,
             Some(shard) => NextPart::Ready(Inspection {
                 position: shard.position,
+                owing: shard.coverage.debts().map(|(tap, _)| tap).collect(),
                 loan: self.shard(id).lend(),
                 schedule: self.schedule.clone(),
                 labels: self.labels.clone(),

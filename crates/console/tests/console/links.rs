@@ -160,13 +160,14 @@ async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shard
     (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(9000));
     let taps = vec!["east".to_owned(), "west".to_owned()];
     let shards = vec![ShardAnswer {
+        owing: Vec::new(),
         shard: ShardId(0),
         position: CaptureTime::from_micros(1),
         records: vec![record],
         nats: vec![],
     }];
     let answer = NodeAnswer { taps, shards, ..NodeAnswer::default() };
-    let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
+    let ask = move || std::future::ready(Ok(Survey::of(2, &[], vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
     let page = render(&chromium, &server, "?link=east%3Ewest").await;
     let row = ">0 to 9,000</td><td class=\"number\">01-15 10:03:40</td><td class=\"number\">1</td>";
@@ -199,13 +200,14 @@ async fn a_links_page_does_not_give_a_long_connections_loss_as_that_of_the_range
     record.client = "192.0.2.77:1000".parse().unwrap();
     (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(249));
     let shards = vec![ShardAnswer {
+        owing: Vec::new(),
         shard: ShardId(0),
         position: at("10:09:42"),
         records: vec![record],
         nats: vec![],
     }];
     let answer = NodeAnswer { taps: vec!["east".into(), "west".into()], shards, ..NodeAnswer::default() };
-    let ask = move || std::future::ready(Ok(Survey::of(1, vec![Ok(answer.clone())])));
+    let ask = move || std::future::ready(Ok(Survey::of(1, &[], vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
     let page =
         render(&chromium, &server, "?link=east%3Ewest&from=2027-01-15T10:03&to=2027-01-15T10:04").await;

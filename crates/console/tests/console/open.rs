@@ -21,7 +21,7 @@ async fn start() -> (Server, Answers) {
     let ask = move || {
         let answers = given.lock().unwrap().clone();
         anyhow::ensure!(!answers.is_empty(), "no node can give the cluster's status");
-        Ok(Survey::of(2, answers))
+        Ok(Survey::of(2, &[], answers))
     };
     (
         Server::with_nodes(None, None, Some(Box::new(move |_, _| Box::pin(std::future::ready(ask()))))).await,
@@ -31,6 +31,7 @@ async fn start() -> (Server, Answers) {
 
 fn answer(shard: u16, records: Vec<Record>) -> Result<NodeAnswer, String> {
     let shards = vec![ShardAnswer {
+        owing: Vec::new(),
         shard: ShardId(shard),
         position: CaptureTime::from_secs(1_800_000_600),
         records,

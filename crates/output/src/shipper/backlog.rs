@@ -104,7 +104,7 @@ impl<'a> Backlog<'a> {
     /// dropped at any point.
     pub async fn look(&mut self, due: SystemTime, limit: Instant) -> Result<Progress, SinkError> {
         let cluster = Evidence::of_sink(self.sink).await?.progress();
-        let last_heard = cluster.as_ref().and_then(|cluster| cluster.last_heard);
+        let Progress { last_heard, owing_taps, latest_gaps, .. } = cluster.clone().unwrap_or_default();
         let (pace, mut owed, unwritten) = match cluster {
             Some(cluster) => (cluster.pace, cluster.late_records, Some(cluster.open_from)),
             None => Default::default(),
@@ -115,7 +115,14 @@ impl<'a> Backlog<'a> {
         self.take_in(&owed, unwritten);
         let began_at = self.from_minute;
         self.passed.push((Instant::now(), Spans::default()));
-        let mut progress = Progress { pace, late_records: owed.clone(), last_heard, ..Progress::default() };
+        let mut progress = Progress {
+            pace,
+            late_records: owed.clone(),
+            last_heard,
+            owing_taps,
+            latest_gaps,
+            ..Progress::default()
+        };
         let (mut late_folders, mut is_through) = (0, true);
         for (folder, is_owed) in self.folders().await? {
             let minute = folder.0;

@@ -3,7 +3,7 @@
 use crosstap_export::summary::PausedShard;
 use crosstap_export::{Exporter, seal};
 use crosstap_report::text::TextFormat;
-use crosstap_report::{ReportKind, latest_traffic, pause_notes, report};
+use crosstap_report::{ReportKind, lack_notes, latest_traffic, report};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 
 use crate::fixture::{Fixture, options};
@@ -71,7 +71,7 @@ async fn the_traffic_metrics_have_the_share_of_their_minute() {
 #[tokio::test]
 async fn a_look_up_is_told_of_the_pauses_in_its_time_and_its_shard() {
     let fixture = &paused().await;
-    let notes = async |time, shard| pause_notes(&fixture.sink, options(time), shard).await.unwrap().concat();
+    let notes = async |time, shard| lack_notes(&fixture.sink, options(time), shard).await.unwrap().concat();
     assert!(notes("", None).await.starts_with("Shards, up to 2 of 4, were paused"));
     assert!(notes("--from 2027-01-15T08:04:10", None).await.starts_with("Shard 3 of 4 was paused"));
     let own = notes("", Some(2)).await;
