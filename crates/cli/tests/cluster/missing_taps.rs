@@ -153,3 +153,26 @@ fn a_gap_is_ongoing_until_its_tap_is_back_and_no_longer() {
     rig.cluster.wait_for("write the gap's end", LIMIT, has_written).unwrap();
     assert!(!is_ongoing());
 }
+
+#[test]
+fn the_time_of_an_outage_is_in_doubt_while_no_tap_has_been_heard_since() {
+    let [batch, max_lag] = [250, 600_000].map(Duration::from_millis);
+    let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
+    let rig = &mut Rig::with_settings(1, &["a"], settings);
+    let (mut a, _pipe) = LivePipe::start(&mut rig.command("tap --name a --live --read -"));
+    let is_fed = |status: &Status| status.committed > CaptureTime::ZERO;
+    rig.cluster.wait_for("commit", LIMIT, is_fed).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    a.process.signal(Signal::STOP).unwrap();
+    let outage = 11 * SECOND;
+    std::thread::sleep(outage.to_duration());
+    rig.cluster.nodes[0].start().unwrap();
+
+    let started = capture_now();
+    let trails = |status: &Status| status.outcomes.commits_trail.is_some();
+    let status = rig.cluster.wait_for("see that commits trail", LIMIT, trails).unwrap();
+    let since_start = capture_now() - started;
+    assert!(status.outcomes.commits_trail > Some(since_start + outage / 2), "{:?}", status.outcomes);
+    a.process.signal(Signal::CONT).unwrap();
+    rig.cluster.wait_for("catch up", LIMIT, |status| !trails(status)).unwrap();
+}

@@ -21,7 +21,7 @@ struct Sight<'a> {
     committed: CaptureTime,
     /// Where the earliest time begins that a tap owes.
     owed_from: Option<CaptureTime>,
-    /// Whether a live tap is open.
+    /// Whether a live tap is open, or may be.
     is_live: bool,
     /// In capture time, if one is and has been heard.
     present: Option<CaptureTime>,
@@ -70,11 +70,13 @@ impl Rises {
 }
 
 impl OutcomeWatch {
+    /// `is_current` says that `cluster` is no longer the old state that the node has started from.
     pub fn watch(
         &mut self,
         cluster: &ClusterState,
         lags: &LagTracker,
         commit_interval: Micros,
+        is_current: bool,
         now: SteadyTime,
     ) {
         for id in 0..cluster.taps.len() {
@@ -91,11 +93,12 @@ impl OutcomeWatch {
         let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(settled));
         let sent = taps().filter_map(|(id, tap)| tap.until.or(lags.of(id).watermark()));
         let is_live = taps().any(|(_, tap)| tap.is_live());
+        let heard = lags.present(now).max(lags.typical_captured(cluster, now));
         let sight = Sight {
             committed,
             owed_from: cluster.owed.values().map(|debts| debts.from).min(),
-            is_live,
-            present: lags.present(now).max(lags.typical_captured(cluster, now)).filter(|_| is_live),
+            is_live: is_live || !is_current,
+            present: heard.max(lags.unheard_present()).filter(|_| is_live),
             sent: sent.max().unwrap_or(CaptureTime::ZERO),
             cycle: cluster.layout.step + commit_interval,
             evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,

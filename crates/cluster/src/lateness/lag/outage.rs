@@ -15,6 +15,8 @@ pub(super) struct Outage {
     pub ran_until: CaptureTime,
     /// When it last saw that no running node had committed anything.
     was_down_at: Option<SteadyTime>,
+    /// The present by the wall clock.
+    by_clock: Option<CaptureTime>,
 }
 
 impl LagTracker {
@@ -26,6 +28,7 @@ impl LagTracker {
         }
         // Where the shards would be by now. The present alone does not allow for a tap that is steadily late.
         let usual = wall.zip(self.least_lag).map(|(wall, lag)| wall.saturating_sub(lag).as_capture());
+        self.outage.by_clock = usual.or(wall.map(WallTime::as_capture));
         let due = usual.or(self.present(now));
         let is_overdue = |time: CaptureTime| due.is_some_and(|due| due > time + self.step + EXPORT_ALLOWANCE);
         self.outage.is_catching_up = match now < self.returned_at() + PATIENCE {
@@ -35,6 +38,12 @@ impl LagTracker {
         if cluster.nodes().all(|(_, member)| member.last_commit == 0) {
             self.outage.was_down_at = Some(now);
         }
+    }
+
+    /// Where the live taps should be, until this node has heard one. Its own present then only runs on from the last commit,
+    /// however long ago that was.
+    pub fn unheard_present(&self) -> Option<CaptureTime> {
+        self.outage.by_clock.filter(|_| !self.is_present_fresh)
     }
 
     /// Whether every tap still has time to come back after an outage, however long it has been away.
