@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, ensure};
 use crosstap_cluster::sink_identity::founding::{self, FoundingTicket};
 use crosstap_config::Config;
-use crosstap_sink::{Sink, forget_counts_if_emptied, off_thread};
+use crosstap_sink::{Sink, abandon_minutes_at_stake, forget_counts_if_emptied, off_thread};
 use crosstap_timing::Micros;
 
 use crate::sink_files::Requests;
@@ -51,6 +51,7 @@ impl Founder {
                 .await
                 .map_err(Error::msg)?;
             forget_counts_if_emptied(&sink).await?;
+            abandon_minutes_at_stake(&sink).await?;
             Ok(sink)
         };
         let prepared = tokio::time::timeout(SINK_TIMEOUT, prepare).await;

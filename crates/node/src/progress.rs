@@ -1,7 +1,7 @@
 //! The leader keeps its statement of the cluster's [`Progress`] in the sink, and its counts of files. By those,
 //! readers judge their answers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,8 +10,10 @@ use crosstap_cluster::state::{ClusterState, PublishedFiles, SinkId};
 use crosstap_export::late_gaps;
 use crosstap_export::layout::{COUNTS, RecordPath, minute_start, summary_minute};
 use crosstap_protocol::status::Status;
-use crosstap_sink::{Pace, Progress, Sink, closed_page, off_thread, open_page};
-use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, STATUS_TIMEOUT};
+use crosstap_sink::{Pace, Progress, Sink, closed_page, off_thread, open_page, state_minutes_at_stake};
+use crosstap_timing::{
+    CaptureTime, DEFAULT_BATCH, DEFAULT_COMMIT_INTERVAL, DEFAULT_IDLE_TIMEOUT, Micros, STATUS_TIMEOUT,
+};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -37,6 +39,7 @@ impl ProgressWriter {
         let mut published = PublishedTime::default();
         let mut waiting = WaitingFiles::default();
         let mut owing = OwingTaps::default();
+        let mut at_stake = StakeWriter::default();
         let mut counts = CountsWriter { cluster_id, written: None };
         loop {
             let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
@@ -49,15 +52,16 @@ impl ProgressWriter {
                     || has_stuck_file
                     || !inherited.are_published(&cluster);
                 let (version, id, files) = (cluster.version, cluster.sink.id(), cluster.published.clone());
+                let minutes = cluster.minutes_at_stake(StakeWriter::REACH);
                 // After a long outage the outbox has many files.
                 let progress = off_thread(move || progress(&cluster, &status, is_late, gaps_before)).await;
                 let progress = Progress { owing_taps, ..progress };
                 let write = sink.put_statement(id, async move |sink| progress.write(sink).await);
-                if tokio::join!(write, counts.write(&sink, id, files)).0 {
+                if tokio::join!(write, counts.write(&sink, id, files), at_stake.write(&sink, id, minutes)).0 {
                     self.stated.send_replace(version);
                 }
             } else {
-                counts.written = None;
+                (counts.written, at_stake.written) = (None, None);
             }
             _ = timeout(Progress::INTERVAL, self.hurry.notified()).await;
         }
@@ -103,6 +107,29 @@ impl CountsWriter {
         if sink.put_statement(id, write).await {
             self.written = Some((id, files));
         }
+    }
+}
+
+#[derive(Default)]
+struct StakeWriter {
+    /// What that sink has got from this leader.
+    written: Option<(SinkId, BTreeSet<u64>)>,
+}
+
+impl StakeWriter {
+    /// How far live taps' commits can go before the next turn.
+    const REACH: Micros = DEFAULT_COMMIT_INTERVAL.plus(DEFAULT_BATCH);
+
+    async fn write(&mut self, sink: &NodeSink, id: SinkId, minutes: BTreeSet<u64>) {
+        let due = (id, minutes);
+        if self.written.as_ref() == Some(&due) {
+            return;
+        }
+        let minutes = due.1.clone();
+        let is_written =
+            sink.put_statement(id, async move |sink| state_minutes_at_stake(sink, &minutes).await).await;
+        // A write that has failed may still arrive.
+        self.written = is_written.then_some(due);
     }
 }
 

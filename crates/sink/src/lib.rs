@@ -1,6 +1,7 @@
 //! The directory or S3 prefix that holds exported files: storing them, finding them, reading them back and
 //! rolling summaries up. `crosstap_export` knows what is in them.
 
+mod at_stake;
 mod audit;
 mod chains;
 mod counts;
@@ -24,6 +25,7 @@ mod store;
 mod summaries;
 mod walk;
 
+pub use at_stake::{abandon_minutes_at_stake, state_minutes_at_stake};
 pub use audit::{AuditFindings, PUBLISHING_TIME, audit, inspect, unfinished_analysis};
 pub use counts::{closed_page, forget_counts_if_emptied, open_page, removal_note};
 pub use digester::{Digester, digest_all};

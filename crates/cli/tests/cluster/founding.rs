@@ -172,3 +172,35 @@ fn a_ticket_founds_a_cluster_only_within_an_hour_of_init_and_later_that_takes_an
         }
     }
 }
+
+#[test]
+fn a_cluster_that_is_founded_anew_tells_of_the_connections_that_the_last_one_held_and_of_no_others() {
+    for has_open in [true, false] {
+        let mut rig = Rig::start(1, if has_open { &["a"][..] } else { &[] }, Duration::from_secs(18));
+        let _tap = if has_open {
+            let tap = Job::start(
+                &mut rig.command("tap --name a --live --generate demo,taps=1,pps=1k,duration=10m"),
+            );
+            let sink = rig.sink();
+            let at_stake = || fs::read_to_string(sink.join(".at-stake")).is_ok_and(|list| list != "[]");
+            let is_held = |_: &Status| at_stake() && sink.join("summaries").exists();
+            rig.cluster.wait_for("hold connections", LIMIT, is_held).unwrap();
+            Some(tap)
+        } else {
+            succeed(&mut rig.command(TRAFFIC));
+            rig.cluster.wait_until_finished().unwrap();
+            None
+        };
+        rig.cluster.nodes[0].kill().unwrap();
+        fs::remove_dir_all(rig.cluster.config.dir.join("data")).unwrap();
+        fs::remove_dir_all(rig.sink().join("nodes")).unwrap();
+        rig.cluster.nodes[0].start().unwrap();
+        await_refusal(&rig.cluster.config_path(), "If this is a new cluster, run `crosstap admin found`");
+        succeed(&mut rig.command("admin found"));
+        for question in ["report loss", "records"] {
+            let output = crosstap(question).arg(rig.sink()).output().unwrap();
+            let text = [output.stdout, output.stderr].concat();
+            assert_eq!(String::from_utf8_lossy(&text).contains("was abandoned"), has_open, "{question}");
+        }
+    }
+}

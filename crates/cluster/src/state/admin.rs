@@ -1,17 +1,33 @@
 //! What an operator can change.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_export::layout::{minute_of, summary_minute};
+use crosstap_export::layout::{RecordPath, minute_of, minutes_until, summary_minute};
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{Admin, AdminCommand};
-use crosstap_timing::MICROSECOND;
 
 use super::*;
 use crate::copies::rule::{CopyRule, holders_where};
 
 /// What a shard's open connections did in this time before its position may be in no summary yet.
 const UNBOOKED: Micros = Micros::from_secs(20);
+
+impl Shard {
+    fn open_connections(&self) -> u64 {
+        self.chain.last().map_or(0, |delta| delta.open_connections)
+    }
+
+    /// The minutes whose summaries lack some of its open connections, until it has gone `further`.
+    fn unbooked_minutes(&self, further: Micros) -> Range<u64> {
+        let end = minutes_until(self.position.saturating_add(further));
+        if self.open_connections() == 0 {
+            0..0
+        } else {
+            minute_of(self.position.saturating_sub(UNBOOKED))..end
+        }
+    }
+}
 
 impl ClusterState {
     /// Why `admin` would be refused, in words for the operator.
@@ -177,15 +193,22 @@ impl ClusterState {
         }
     }
 
+    /// The minutes of which the sink would lack traffic if all disks were lost, now or after commits of `further` more.
+    pub fn minutes_at_stake(&self, further: Micros) -> BTreeSet<u64> {
+        let open = self.shards().flat_map(|(_, shard)| shard.unbooked_minutes(further));
+        let waiting = self.outbox().flat_map(|file| {
+            let of_records = RecordPath::parse(&file.path).map(|own| own.minutes);
+            of_records.into_iter().flatten().chain(summary_minute(&file.path))
+        });
+        open.chain(waiting).chain(self.abandoned_minutes.iter().copied()).collect()
+    }
+
     fn abandon_shard(&mut self, id: ShardId) {
-        let Shard { owner, position, ref chain, .. } = *self.shard(id);
-        let open_connections = chain.last().map_or(0, |delta| delta.open_connections);
-        if open_connections > 0 {
-            self.abandoned.connections += open_connections;
-            let minutes = minute_of(position.saturating_sub(UNBOOKED))
-                ..=minute_of(position.saturating_sub(MICROSECOND));
-            self.abandoned_minutes.extend(minutes);
-        }
+        let shard = self.shard(id);
+        let (owner, open_connections, minutes) =
+            (shard.owner, shard.open_connections(), shard.unbooked_minutes(Micros::ZERO));
+        self.abandoned.connections += open_connections;
+        self.abandoned_minutes.extend(minutes);
         self.shard_mut(id).chain.clear();
         self.stopped.remove(&id);
         self.hand_over(id, owner);
