@@ -34,7 +34,7 @@ To hold loss back until the payment would have put it into the wrong minute for 
 `no_report_claims_anything_during_or_after_stalls_that_is_not_so_without_them` stalls one or two of six taps, gives up on them in every third seed, and asks twelve questions during and after that.
 No certain count may be above that of the run without stalls, no extreme beyond it, no route or link new, and the bounds must hold its share. A rate that leaves out under a tenth is not compared, since it is of the rest.
 
-With `SEEDS=100`, 19 seeds still differ, all after a payment:
+With `SEEDS=100`, 19 seeds differed, all after a payment. That was before a period's causes were held to its retransmissions. 0.9.0 hid some of them, by leaving such connections out for life.
 
 | Seeds | What | Cause |
 |--:|---|---|

@@ -544,26 +544,28 @@ fn generated_connections_with_late_packets_keep_their_times_their_taps_and_one_c
 
 #[test]
 fn a_connection_that_counts_twice_because_it_was_evicted_in_a_stall_says_so() {
-    let profile = "carrier,packets=20,data=30%,taps=4,pps=1000,established=30,reuse=0%,skew=0,duration=60s";
-    let sightings = traffic::generated(&format!("{profile},start=1800000000"));
-    let (right, mut twice) = (Run::with_stall(1, 0..0).play(&sightings).0, 0);
-    let tells = |record: &&Record| {
-        [PartialReason::Evicted, PartialReason::AfterEviction]
-            .iter()
-            .any(|&own| record.partial_reasons.contains(own))
-    };
-    for (budget_bytes, fails_after) in [(150_000, 1), (300_000, 5), (450_000, u64::MAX), (usize::MAX, 5)] {
-        let (records, _) = Run { budget_bytes, fails_after, ..Run::with_stall(1, 20..44) }.play(&sightings);
-        let right = by_key(&right);
-        for (key, own) in by_key(&records) {
-            if connections(own.iter().copied()).len() > connections(right[&key].iter().copied()).len() {
-                assert!(own.iter().any(tells), "{budget_bytes}: {own:?}");
-                twice += 1;
-            }
-        }
-        assert!(budget_bytes < usize::MAX || !records.iter().any(|own| tells(&own)));
+    let seen_at =
+        |tap, keys: Range<u32>| in_order(keys.flat_map(|key| transfer(key, [tap; 2], 10..11)).collect());
+    for is_short in [false, true] {
+        let mut shard = Shard::with_rules(DEFAULTS);
+        shard.commit(at(10));
+        let idle_bytes = shard.tracker.memory_bytes();
+        shard.tracker.set_owed(&[(1, at(10))]);
+        shard.analyse(at(10)..at(12), &seen_at(0, 0..2000));
+        (12..=32).step_by(2).for_each(|second| shard.commit(at(second)));
+        shard.set_budget(if is_short { idle_bytes + 60_000 } else { usize::MAX });
+        shard.commit(at(34));
+        shard.set_budget(usize::MAX);
+        shard.fail_over();
+        shard.analyse_late(at(10)..at(12), &seen_at(1, 0..2000));
+        shard.tracker.set_owed(&[]);
+        let records = shard.finish(at(60));
+        let late = Vec::from_iter(records.iter().filter(|record| record.c2s.taps.contains(&1)));
+        let is_marked = |record: &Record| record.partial_reasons.contains(PartialReason::AfterEviction);
+        assert!(late.iter().all(|record| record.resumed_from.is_some() || is_marked(record)));
+        assert_eq!(late.iter().any(|record| record.resumed_from.is_none()), is_short);
+        assert_eq!(late.iter().any(|record| is_marked(record)), is_short);
     }
-    assert!(twice > 20, "{twice}");
 }
 
 #[test]
