@@ -16,7 +16,7 @@ EXPECTED = {"tap": 464, "worker": 709}
 TOLERANCE = 1.03
 REPLAY = "load full,scale=0.0002,taps=14,duration=30s --shards 2 --step 2s --warm-up 0s --threads 1 --export"
 STRANGERS = [0, 9, 24, 64, 68, 346]
-MOST_FOR_A_STRANGER = 150_000
+MOST_FOR_A_STRANGER = 60_000
 
 
 def build(example: str) -> str:
