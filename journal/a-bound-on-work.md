@@ -32,6 +32,7 @@ Over seeds 0 to 600, on a busy machine, the worst phase then took 134 µs a pack
 its thread, and another takes its place, so that a node with one worker can have shards again.
 
 ## What is left
+- A tester, a model, sprayed a lossy download over 32 taps, and it passed the allowance. None of about 30 shapes with up to 24 taps did.
 - The allowance is for each key. A stranger with many costly connections can still cause load of about a millisecond a packet, which the keyed hash spreads over all shards.
 - One packet, or one booking, can pass the allowance by its own cost, which grows with the cube of the vantages. A stranger chooses TTLs, but not taps.
 - A shard beside a hung batch waits for two fencings, about 13 s. No batch is known to hang, so that was not run on real processes.

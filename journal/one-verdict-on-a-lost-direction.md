@@ -29,6 +29,10 @@ The rule for a whole tap needs nothing from before the loss, and stays. For a pa
 A wrong guess: that these would do. A side whose traffic moves to another side of the same tap changes nothing that the shards see, and was marked for good.
 So the verdict is also "elsewhere" if, with no gap at any tap, the same share of replies is still here and nothing is damaged. The counts go on in any case.
 
+A tester, a model, then showed two needless gaps after a whole tap's route had moved, both from counting on. A stall of the new tap passed for the old one's failure, and so did one-way
+traffic of 30%. Now a count with a newly missing tap changes nothing, and a relapse needs half of what had moved, beyond what has lately been usual. So if less than that returns to a
+failed mirror, nothing is marked.
+
 Not built: a sketch of the addresses that a side carried. A side's new connections need share no address with its old ones.
 
 ## Measured

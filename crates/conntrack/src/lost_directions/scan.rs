@@ -62,11 +62,9 @@ impl Tracker {
                 arrivals.watched = time.end.saturating_since(time.start) / one_in;
                 arrivals.missing = self.state.marks.missing_since(time.start, tap);
             };
-            if both_ways_percent.is_none() {
-                note(&mut tally.part.newer, question.while_lacking());
-                if question.partners.is_none() {
-                    note(&mut tally.part.before, since.saturating_sub(BEFORE)..since);
-                }
+            note(&mut tally.part.newer, question.while_lacking());
+            if both_ways_percent.is_none() && question.partners.is_none() {
+                note(&mut tally.part.before, since.saturating_sub(BEFORE)..since);
             }
             Answer { loss: question.loss, due: question.window.end, tally }
         };

@@ -9,6 +9,7 @@ const LOST_AT: CaptureTime = CaptureTime::from_secs(1000);
 struct Cluster {
     verdicts: Verdicts,
     processes: [LostDirections; 2],
+    missing: BTreeSet<TapId>,
 }
 
 impl Cluster {
@@ -19,7 +20,8 @@ impl Cluster {
             process.handle_loss(7, &LostDirection { span: LOST_AT..to, both_ways_percent: Some(50) });
             for Question { loss, window, .. } in process.questions(shard, to) {
                 let whole = Whereabouts { elsewhere, nowhere, ..Whereabouts::default() };
-                let tally = Tally { whole, ..Tally::default() };
+                let mut tally = Tally { whole, ..Tally::default() };
+                tally.part.newer.missing = self.missing.clone();
                 process.handle_answer(Answer { loss, due: window.end, tally }, (shard, 1));
             }
             // The network may repeat any message.
@@ -88,4 +90,24 @@ fn a_change_shows_within_two_counts_however_old_the_loss_is() {
     (DAY..DAY + 8).for_each(|second| _ = cluster.step(second, [(20, 0); 2]));
     assert_eq!(cluster.first_gap(DAY + 8..DAY + 102, [(20, 0); 2]), None);
     assert_eq!(cluster.first_gap(DAY + 102..DAY + 200, [(0, 20); 2]), Some((DAY + 104, DAY + 96)));
+}
+
+#[test]
+fn a_stall_of_the_tap_to_which_a_direction_has_moved_is_no_gap_of_the_first() {
+    let mut cluster = Cluster::default();
+    assert_eq!(cluster.first_gap(0..20, [(20, 0); 2]), None);
+    cluster.missing.insert(3);
+    assert_eq!(cluster.first_gap(20..30, [(0, 20); 2]), None);
+    cluster.missing.clear();
+    assert_eq!(cluster.first_gap(30..50, [(20, 0); 2]), None);
+    assert_eq!(cluster.first_gap(50..60, [(0, 20); 2]), Some((52, 44)));
+}
+
+#[test]
+fn one_way_traffic_that_grows_after_a_change_of_route_is_no_gap_and_a_failure_beside_it_is() {
+    let mut cluster = Cluster::default();
+    for (nowhere, from) in [(0, 0), (20, 100), (40, 200)] {
+        assert_eq!(cluster.first_gap(from..from + 100, [(100 - nowhere, nowhere); 2]), None);
+    }
+    assert_eq!(cluster.first_gap(300..400, [(20, 80); 2]), Some((300, 292)));
 }

@@ -42,7 +42,7 @@ pub struct Count {
     pub(super) tally: Tally,
 }
 
-/// Only the one for the kind of loss is used.
+/// Only the one for the kind of loss is used, but for the taps that its newer connections were missing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
     pub whole: Whereabouts,
@@ -142,7 +142,7 @@ impl Inquiry {
             self.verdict = Verdict::Overdue;
         }
         let finding = match &mut self.case {
-            Case::Whole(case) => case.judge(tally.whole, self.verdict),
+            Case::Whole(case) => case.judge(tally.whole, tally.part.newer.missing, self.verdict),
             Case::Part(case) => case.judge(loss.tap, tally.part, self.verdict),
         };
         match (self.verdict, finding) {

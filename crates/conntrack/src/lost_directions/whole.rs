@@ -2,6 +2,7 @@
 //!
 //! Endpoints go on without a mirror, but stall before a dead link. Stalled connections thus say nothing against the mirror.
 
+use std::collections::BTreeSet;
 use std::ops::AddAssign;
 
 use crosstap_packet::TapId;
@@ -13,6 +14,8 @@ use super::finding::{FEW, Finding, ONSET, SURE, Verdict};
 
 /// More connections than this lack a direction only if something is wrong.
 const MOST_LACKING_PERCENT: u64 = 25;
+/// What is usual follows one part in so many of each count, so that a failure within a count does not become usual.
+const FOLLOWS: u64 = 8;
 
 /// Where the tap's connections have the direction that it has lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +42,16 @@ pub struct WholeCase {
     unsure: Whereabouts,
     /// If its two-way traffic was simply over: how many of how many of the other connections always lacked a direction.
     usual: Option<(u64, u64)>,
+    found: Option<Found>,
+}
+
+/// How things stood while the direction was elsewhere.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Found {
+    /// So many connections in a million lacked a direction all the same.
+    lacking_ppm: u64,
+    /// The taps that lacked packets.
+    missing: BTreeSet<TapId>,
 }
 
 pub fn is_stray(record: &Record) -> bool {
@@ -85,24 +98,35 @@ impl Whereabouts {
 
 impl WholeCase {
     pub fn new(percent: u8) -> WholeCase {
-        WholeCase { percent, unsure: Whereabouts::default(), usual: None }
+        WholeCase { percent, unsure: Whereabouts::default(), usual: None, found: None }
     }
 
-    pub fn judge(&mut self, mut count: Whereabouts, verdict: Verdict) -> Finding {
+    /// The `missing` taps lacked packets during the count.
+    pub fn judge(&mut self, mut count: Whereabouts, missing: BTreeSet<TapId>, verdict: Verdict) -> Finding {
+        // The direction may be among those.
+        let is_new = |tap| self.found.as_ref().is_none_or(|found| !found.missing.contains(tap));
+        if verdict == Verdict::Elsewhere && missing.iter().any(is_new) {
+            return Finding::Unsure;
+        }
         // A return after a short loss must not make up for it.
         count.here *= u64::from(!verdict.is_undecided());
         let mut sum = std::mem::take(&mut self.unsure);
         sum += count;
         let (nowhere, all) = (sum.nowhere, sum.nowhere + sum.here + sum.elsewhere);
         // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
-        let allowed = all * u64::from(self.percent / 2).clamp(1, MOST_LACKING_PERCENT) / 100;
+        let half = u64::from(self.percent / 2).max(1);
+        let allowed = match &self.found {
+            Some(found) => all * (found.lacking_ppm + half * 10_000) / 1_000_000,
+            None => all * half.min(MOST_LACKING_PERCENT) / 100,
+        };
         // Two-way traffic may simply be over, and leave those.
         if verdict.is_undecided() && sum.broken == 0 && sum.ended >= FEW && sum.earlier_nowhere >= SURE {
             self.usual = Some((sum.earlier_nowhere, sum.earlier_nowhere + sum.earlier_elsewhere));
         }
         let is_as_before = self.usual.is_some_and(|(lacking, of)| 2 * nowhere * of <= 3 * lacking * all);
         let is_blocked = verdict != Verdict::Lost && sum.stalled >= FEW.max(allowed);
-        let are_enough = allowed >= SURE || (nowhere == 0 && count.elsewhere + count.here >= SURE);
+        let are_enough = allowed.min(all * MOST_LACKING_PERCENT / 100) >= SURE
+            || (nowhere == 0 && count.elsewhere + count.here >= SURE);
         let finding = match () {
             _ if nowhere <= allowed && (are_enough || is_blocked) => Finding::Found,
             _ if is_as_before && (verdict.is_undecided() || all >= SURE) => Finding::Found,
@@ -112,6 +136,11 @@ impl WholeCase {
         };
         if finding == Finding::Unsure && !verdict.is_undecided() {
             self.unsure = sum;
+        }
+        if finding == Finding::Found && verdict != Verdict::Lost || finding == Finding::Unopposed {
+            let now = 1_000_000 * nowhere / all.max(1);
+            let earlier = self.found.as_ref().map_or(now, |found| found.lacking_ppm);
+            self.found = Some(Found { lacking_ppm: (earlier * (FOLLOWS - 1) + now) / FOLLOWS, missing });
         }
         finding
     }

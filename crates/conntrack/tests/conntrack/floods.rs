@@ -266,6 +266,14 @@ fn a_connection_whose_packets_take_too_many_steps_is_only_counted_and_a_lossy_on
     }
 }
 
+#[test]
+#[should_panic(expected = "it is only counted")]
+fn a_lossy_transfer_at_dozens_of_taps_is_analysed() {
+    let mut shard = Shard::new();
+    shard.feed(&upload_with_holes(40, 1, 0.05));
+    assert!(!shard.finish(START + 60 * SECOND).iter().any(is_only_counted), "it is only counted");
+}
+
 const HOLES: u64 = 5_000;
 
 /// An upload that recovers from heavy loss, and then sends 100,000 segments in 0.2 s.
