@@ -30,8 +30,12 @@ A wrong guess: that these would do. A side whose traffic moves to another side o
 So the verdict is also "elsewhere" if, with no gap at any tap, the same share of replies is still here and nothing is damaged. The counts go on in any case.
 
 A tester, a model, then showed two needless gaps after a whole tap's route had moved, both from counting on. A stall of the new tap passed for the old one's failure, and so did one-way
-traffic of 30%. Now a count with a newly missing tap changes nothing, and a relapse needs half of what had moved, beyond what has lately been usual. So if less than that returns to a
+traffic of 30%. Now a count with a newly missing tap changes nothing, and a relapse needs half of what had moved, beyond what lacked at first. So if less than that returns to a
 failed mirror, nothing is marked.
+
+The same tester showed the worse mistake: a lull in the traffic that needs the lost direction ended its gap, and 461 and 918 records were whole and wrong. It looks like a move of
+nine tenths of it. And what was usual followed each count, so the traffic's slow return went unseen. Now a gap ends only once surely under an eighth still lacks, and a rise never
+becomes usual. The price: beside much one-way traffic, a route that moves only after its open connections have ended may need `forget-mirrors`, and so may a drift in that traffic.
 
 Not built: a sketch of the addresses that a side carried. A side's new connections need share no address with its old ones.
 

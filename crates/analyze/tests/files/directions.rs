@@ -438,6 +438,24 @@ fn a_side_that_is_lost_soon_after_another_taps_gap_is_a_gap() {
 }
 
 #[test]
+fn a_lull_in_the_traffic_of_a_lost_side_ends_no_gap_beside_one_way_traffic() {
+    let (mut shown, mut hidden, mut second) = (Vec::new(), Vec::new(), Vec::new());
+    for at in 0..12_000 {
+        let (requests, replies) = split(&download(20_000 + at, i64::from(at) * 11_000, 3, 100_000));
+        let needs_side = if at < 5500 { 40 } else { 4 + at.saturating_sub(7500) / 250 };
+        match (u32::from(at) * 37 % 100, at % 7) {
+            (_, 0) => second.extend(requests),
+            (lot, _) if lot < needs_side.into() => _ = (second.extend(requests), hidden.extend(replies)),
+            (lot, _) if lot % 2 == 0 => _ = (shown.extend(requests), second.extend(replies)),
+            _ => second.extend([requests, replies].concat()),
+        }
+    }
+    let first = on_link(1, &sorted(&[&shown, &hidden]), |frame| frame.is_clients);
+    let second = on_link(2, &sorted(&[&second]), |frame| frame.is_clients);
+    assert_loss_is_marked(&[&lose(&first, |frame| !frame.is_clients).0, &second], &[&first, &second]);
+}
+
+#[test]
 fn mending_one_mirror_does_not_end_anothers_gap() {
     let one = |at: u16| download(20_000 + at, i64::from(at) * 26_000, 8, 100_000);
     let [first, second] = asymmetric(&sorted(&[&Vec::from_iter((0..5000).flat_map(one))]));

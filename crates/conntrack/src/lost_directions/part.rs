@@ -85,7 +85,7 @@ pub struct Seen<'a> {
 pub struct PartCase {
     /// `None` until the first count. Empty if that has shown none, and all taps then stand in for them.
     pub partners: Option<BTreeSet<TapId>>,
-    /// The partners' new connections before the loss, or since, while the direction was elsewhere.
+    /// The partners' new connections before the loss. If those are unknown, or a missing tap is back, later ones.
     usual: Option<Arrivals>,
     /// Those of the counts that have decided nothing since the last that did.
     unsure: Arrivals,
@@ -165,7 +165,7 @@ impl PartCase {
         let finding = match verdict {
             Verdict::Elsewhere => self.review(tap, is_lost, &newer),
             _ if is_lost => Finding::Lost,
-            _ if self.is_found(tap, &count, &newer) => Finding::Found,
+            _ if self.is_found(tap, &count, &newer, verdict) => Finding::Found,
             // Endpoints go on without a mirror, but stall before a dead link.
             Verdict::Overdue if count.stalled >= FEW.max(count.going_on / DAMAGED) => Finding::Unopposed,
             Verdict::Overdue if self.is_unchanged(tap, &count, &newer) => Finding::Unopposed,
@@ -209,7 +209,8 @@ impl PartCase {
             self.worst = Some(share);
             return Finding::Lost;
         }
-        if share.all >= PLENTY {
+        // A slow rise must not become usual.
+        if share.all >= PLENTY && self.usual.as_ref().is_none_or(|usual| usual.missing != newer.missing) {
             self.usual = Some(newer.clone());
         }
         if share.all >= PLENTY || share.lacking == 0 { Finding::Found } else { Finding::Unsure }
@@ -227,7 +228,7 @@ impl PartCase {
     }
 
     /// Whether connections that would lack the direction are seen to have it.
-    fn is_found(&mut self, tap: TapId, count: &PartCount, newer: &Arrivals) -> bool {
+    fn is_found(&mut self, tap: TapId, count: &PartCount, newer: &Arrivals, verdict: Verdict) -> bool {
         if count.moved >= 2 * self.moved_anyway + FEW {
             return true;
         }
@@ -235,7 +236,15 @@ impl PartCase {
         match self.usual.as_ref().filter(|usual| usual.missing.is_subset(&newer.missing)) {
             Some(usual) => {
                 let [newer, usual] = [newer, usual].map(Arrivals::sum);
-                newer.have_moved(usual) || self.worst.is_some_and(|worst| newer.have_recovered(usual, worst))
+                let recovered = self
+                    .worst
+                    .map(|worst| newer.share.all as f64 * (worst.fraction() - usual.share.fraction()));
+                let is_gone =
+                    |at_stake| verdict != Verdict::Lost || newer.surely_lack_few_of(at_stake, usual);
+                [newer.moved(usual), recovered]
+                    .into_iter()
+                    .flatten()
+                    .any(|at_stake| newer.do_not_lack(at_stake, usual) && is_gone(at_stake))
             }
             None => {
                 let is_whole = count.active.all >= PLENTY && count.active.lacking == 0;
@@ -307,14 +316,15 @@ impl Replies {
         self.left(usual).is_some_and(|left| (left / 2.0..left * 2.0).contains(&self.excess(usual)))
     }
 
-    /// Whether those that have left the tap are at others. Behind a tap in series none would lack, but be at one tap fewer.
-    fn have_moved(self, usual: Replies) -> bool {
+    /// How many have left the tap, unless they are at fewer taps for it, as behind a tap in series.
+    fn moved(self, usual: Replies) -> Option<f64> {
         let taps_fewer = self.expected(usual, usual.taps) - self.taps as f64;
-        self.left(usual).is_some_and(|left| taps_fewer < left / 2.0 && self.do_not_lack(left, usual))
+        self.left(usual).filter(|left| taps_fewer < left / 2.0)
     }
 
-    fn have_recovered(self, usual: Replies, worst: Share) -> bool {
-        self.do_not_lack(self.share.all as f64 * (worst.fraction() - usual.share.fraction()), usual)
+    /// A lull in the traffic that needs the direction leaves few that lack it, and must not pass for its move.
+    fn surely_lack_few_of(self, at_stake: f64, usual: Replies) -> bool {
+        self.excess(usual) + 3.0 * usual.share.deviation_among(self.share.all as f64) < at_stake / 8.0
     }
 
     /// Whether the lack of so many would show, and does not.

@@ -10,6 +10,8 @@ struct Cluster {
     verdicts: Verdicts,
     processes: [LostDirections; 2],
     missing: BTreeSet<TapId>,
+    /// Otherwise the tap showed half of its connections both ways.
+    was_symmetric: bool,
 }
 
 impl Cluster {
@@ -17,7 +19,13 @@ impl Cluster {
     fn step(&mut self, second: u64, counts: [(u64, u64); 2]) -> [Vec<(TapId, Range<CaptureTime>)>; 2] {
         let to = LOST_AT + second * SECOND;
         for (shard, (process, (elsewhere, nowhere))) in (0..).zip(self.processes.iter_mut().zip(counts)) {
-            process.handle_loss(7, &LostDirection { span: LOST_AT..to, both_ways_percent: Some(50) });
+            process.handle_loss(
+                7,
+                &LostDirection {
+                    span: LOST_AT..to,
+                    both_ways_percent: Some(if self.was_symmetric { 100 } else { 50 }),
+                },
+            );
             for Question { loss, window, .. } in process.questions(shard, to) {
                 let whole = Whereabouts { elsewhere, nowhere, ..Whereabouts::default() };
                 let mut tally = Tally { whole, ..Tally::default() };
@@ -105,9 +113,24 @@ fn a_stall_of_the_tap_to_which_a_direction_has_moved_is_no_gap_of_the_first() {
 
 #[test]
 fn one_way_traffic_that_grows_after_a_change_of_route_is_no_gap_and_a_failure_beside_it_is() {
-    let mut cluster = Cluster::default();
+    let mut cluster = Cluster { was_symmetric: true, ..Cluster::default() };
     for (nowhere, from) in [(0, 0), (20, 100), (40, 200)] {
         assert_eq!(cluster.first_gap(from..from + 100, [(100 - nowhere, nowhere); 2]), None);
     }
     assert_eq!(cluster.first_gap(300..400, [(20, 80); 2]), Some((300, 292)));
+}
+
+#[test]
+fn a_lull_in_the_traffic_that_lacks_a_direction_ends_no_gap() {
+    let mut cluster = Cluster::default();
+    assert_eq!(cluster.first_gap(0..20, [(60, 40); 2]), Some((3, 0)));
+    assert!((4..100).all(|second| !cluster.step(second, [(90, 10); 2])[0].is_empty()));
+}
+
+#[test]
+#[should_panic(expected = "it is not marked")]
+fn a_small_part_of_a_moved_route_that_returns_to_a_failed_mirror_is_a_gap() {
+    let mut cluster = Cluster::default();
+    assert_eq!(cluster.first_gap(0..20, [(100, 0); 2]), None);
+    assert!(cluster.first_gap(20..100, [(90, 10); 2]).is_some(), "it is not marked");
 }

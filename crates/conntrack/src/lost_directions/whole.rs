@@ -14,8 +14,8 @@ use super::finding::{FEW, Finding, ONSET, SURE, Verdict};
 
 /// More connections than this lack a direction only if something is wrong.
 const MOST_LACKING_PERCENT: u64 = 25;
-/// What is usual follows one part in so many of each count, so that a failure within a count does not become usual.
-const FOLLOWS: u64 = 8;
+/// A gap ends only once under one part in so many of the tap's two-way connections lack the direction.
+const LEFTOVER: u64 = 16;
 
 /// Where the tap's connections have the direction that it has lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,13 +42,15 @@ pub struct WholeCase {
     unsure: Whereabouts,
     /// If its two-way traffic was simply over: how many of how many of the other connections always lacked a direction.
     usual: Option<(u64, u64)>,
+    /// So many of its connections in a million lacked a direction before the loss. `None` until the first count.
+    lacked_ppm: Option<u64>,
     found: Option<Found>,
 }
 
 /// How things stood while the direction was elsewhere.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Found {
-    /// So many connections in a million lacked a direction all the same.
+    /// So many connections in a million lacked a direction all the same, at first. A slow rise must not become usual.
     lacking_ppm: u64,
     /// The taps that lacked packets.
     missing: BTreeSet<TapId>,
@@ -98,7 +100,7 @@ impl Whereabouts {
 
 impl WholeCase {
     pub fn new(percent: u8) -> WholeCase {
-        WholeCase { percent, unsure: Whereabouts::default(), usual: None, found: None }
+        WholeCase { percent, unsure: Whereabouts::default(), usual: None, lacked_ppm: None, found: None }
     }
 
     /// The `missing` taps lacked packets during the count.
@@ -115,18 +117,26 @@ impl WholeCase {
         let (nowhere, all) = (sum.nowhere, sum.nowhere + sum.here + sum.elsewhere);
         // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
         let half = u64::from(self.percent / 2).max(1);
-        let allowed = match &self.found {
-            Some(found) => all * (found.lacking_ppm + half * 10_000) / 1_000_000,
-            None => all * half.min(MOST_LACKING_PERCENT) / 100,
-        };
+        let one_way_ppm = u64::from(100u8.saturating_sub(self.percent)) * 10_000;
+        let earlier = (count.earlier_nowhere + count.earlier_elsewhere).max(1);
+        let lacked_ppm = *self.lacked_ppm.get_or_insert(one_way_ppm * count.earlier_nowhere / earlier);
+        let found_ppm = self.found.as_ref().map(|found| found.lacking_ppm);
+        let first_ppm = half.min(MOST_LACKING_PERCENT) * 10_000;
+        let allowed_ppm = found_ppm.map_or(first_ppm, |ppm| ppm + half * 10_000);
+        // A lull in the traffic that needs the direction must not pass for its move.
+        let leftover_ppm =
+            found_ppm.unwrap_or(lacked_ppm) * 3 / 2 + u64::from(self.percent) * 10_000 / LEFTOVER;
+        let allowed = all
+            * if verdict == Verdict::Lost { allowed_ppm.min(leftover_ppm) } else { allowed_ppm }
+            / 1_000_000;
         // Two-way traffic may simply be over, and leave those.
         if verdict.is_undecided() && sum.broken == 0 && sum.ended >= FEW && sum.earlier_nowhere >= SURE {
             self.usual = Some((sum.earlier_nowhere, sum.earlier_nowhere + sum.earlier_elsewhere));
         }
         let is_as_before = self.usual.is_some_and(|(lacking, of)| 2 * nowhere * of <= 3 * lacking * all);
         let is_blocked = verdict != Verdict::Lost && sum.stalled >= FEW.max(allowed);
-        let are_enough = allowed.min(all * MOST_LACKING_PERCENT / 100) >= SURE
-            || (nowhere == 0 && count.elsewhere + count.here >= SURE);
+        let are_enough =
+            all * first_ppm / 1_000_000 >= SURE || (nowhere == 0 && count.elsewhere + count.here >= SURE);
         let finding = match () {
             _ if nowhere <= allowed && (are_enough || is_blocked) => Finding::Found,
             _ if is_as_before && (verdict.is_undecided() || all >= SURE) => Finding::Found,
@@ -138,9 +148,8 @@ impl WholeCase {
             self.unsure = sum;
         }
         if finding == Finding::Found && verdict != Verdict::Lost || finding == Finding::Unopposed {
-            let now = 1_000_000 * nowhere / all.max(1);
-            let earlier = self.found.as_ref().map_or(now, |found| found.lacking_ppm);
-            self.found = Some(Found { lacking_ppm: (earlier * (FOLLOWS - 1) + now) / FOLLOWS, missing });
+            let lacking_ppm = found_ppm.unwrap_or(1_000_000 * nowhere / all.max(1));
+            self.found = Some(Found { lacking_ppm, missing });
         }
         finding
     }
