@@ -7,7 +7,7 @@ and [one error deleted a batch](bugs/read-error-deletes-a-batch.md).
 
 - One lane lists and reads, and the other writes and releases. They meet in three places. A file is not released while it is read, a batch is not written while its namesake is read, and
   a write whose step is left to an earlier agent meanwhile is void.
-- A read ends in one of four ways: read, gone, damaged or failed. What has failed is tried each second. After 20 s of failures in a row its time is a gap, and the file is tried for the spool, ever
+- A read ends in one of four ways: read, gone, damaged or failed. What has failed is tried each second. After 20 s of failures in a row, or [once the tap nears `max-lag`](bugs/read-error-deletes-a-batch.md#the-fix-got-sound-packets-refused), its time is a gap, and the file is tried for the spool, ever
   more seldom, for as long as the agent lives. The next agent finds it too.
 - A listing that has failed is repeated: for 20 s if the cluster has a backlog, and for 2 s if it is punctual. The tap then sends what it has found, and goes on listing for the spool.
 - A file goes only if each slice is answered or spooled. Otherwise it is renamed, and is the operator's.

@@ -10,4 +10,19 @@
 
 **Test.** `an_error_that_passes_costs_nothing_…`, `a_file_that_cannot_be_read_for_long_…`, `a_damaged_file_stays_for_the_operator` and `a_late_gap_is_marked_…` in `crates/agent`.
 
-**Cost.** A file that is unreadable for good holds its tap up for 20 s. Damaged files stay until the operator removes them.
+**Cost.** A file that is unreadable for good holds its tap up for as long as 20 s. Damaged files stay until the operator removes them.
+
+## The fix got sound packets refused
+
+**Found by** a tester, a model that wrote none of the code, before any release had it.
+
+**How it showed.** After an outage of 70 s, two of 34 files gave `EIO` for good. The tap was given up, and 15,222 sound packets were refused. With a `max-lag` of 12 s, one file got 34,899 refused.
+
+**Cause.** Each bad file was tried for a fresh 20 s, whatever `max-lag` was, and however much of it the tap had used.
+
+**Fix.** The tap knows both. It waits for another try only while the lag that it reports stays under three quarters of `max-lag` less two batches: 15 s by default. Beyond that, a quick read is tried once more at once.
+One allowance for all files was not chosen, since a bad sector would then use up the tries of every later error that passes.
+
+**Test.** `files_that_stay_unreadable_never_put_the_tap_max_lag_behind` in `crates/agent`.
+
+**Cost.** By default an error must pass within 15 s, and sooner if the tap is behind already. Sound files earn the allowance back, so many scattered bad ones can make catching up last as long as the outage did.

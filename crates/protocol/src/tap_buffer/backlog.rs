@@ -73,7 +73,8 @@ impl Backlog {
         self.watermark
     }
 
-    fn owed(&self, sent: CaptureTime) -> Micros {
+    /// The tap's own lag, once it has sent all before `sent`.
+    pub fn owed(&self, sent: CaptureTime) -> Micros {
         self.owed.saturating_sub(sent.saturating_since(self.sent))
     }
 }

@@ -8,7 +8,7 @@ use crosstap_protocol::spans::Spans;
 use crosstap_protocol::tap_buffer::TapBuffer;
 use crosstap_protocol::turn::Turn;
 use crosstap_slice::Slice;
-use crosstap_timing::{CaptureTime, Micros, SteadyTime};
+use crosstap_timing::{CaptureTime, DEFAULT_MAX_LAG, Micros, SteadyTime};
 
 use super::rig::SHARDS;
 
@@ -27,6 +27,9 @@ pub struct Cluster {
     is_down: bool,
     /// It takes slices, and commits none.
     pub is_stuck: bool,
+    pub max_lag: Option<Micros>,
+    /// The most by which a heartbeat's watermark has trailed the capture.
+    pub worst_lag: Micros,
     /// Raised whenever the tap has to send again what has no answer.
     version: u64,
     /// The feed and the version of the present link.
@@ -74,6 +77,9 @@ impl Cluster {
                     buffer.handle_message(0, turn, now);
                 }
                 ToNode::Data(data) => self.receive(data),
+                ToNode::Heartbeat(beat) if beat.watermark > CaptureTime::ZERO => {
+                    self.worst_lag = self.worst_lag.max(beat.buffer.captured - beat.watermark);
+                }
                 _ => {}
             }
         }
@@ -103,7 +109,7 @@ impl Cluster {
             until: None,
             nodes: Vec::new(),
             version: 0,
-            max_lag: Micros::ZERO,
+            max_lag: self.max_lag.unwrap_or(DEFAULT_MAX_LAG),
         };
         buffer.handle_message(0, welcome, now);
         self.answer(buffer, feed, now);

@@ -53,6 +53,27 @@ fn a_file_that_cannot_be_read_for_long_costs_no_other_and_goes_to_the_spool_once
 }
 
 #[test]
+fn files_that_stay_unreadable_never_put_the_tap_max_lag_behind() {
+    let cases = [(24, 2, 3), (24, 8, 2), (24, 12, 1), (12, 1, 1), (12, 5, 3), (5, 8, 2), (2, 8, 2)];
+    for (max_lag_s, count, spacing) in cases {
+        let (mut rig, max_lag) = (after_an_outage(false), max_lag_s * SECOND);
+        rig.cluster.max_lag = Some(max_lag);
+        let bad = Vec::from_iter((0..count).map(|own| rig.begin(Trouble::File(8 + own * spacing)).unwrap()));
+        rig.cluster.start();
+        rig.run(60 * SECOND);
+        let (case, lag) = (format!("{count} files, max-lag {max_lag_s} s"), rig.cluster.worst_lag);
+        assert!(lag + SECOND < max_lag, "{case}: it was {lag:?} behind");
+        assert!(rig.cluster.committed() >= rig.captured() - 2 * SECOND, "{case}");
+        assert_eq!(rig.files("waiting").len(), count, "{case}");
+        let outcome = rig.finish();
+        assert!(
+            !outcome.uncounted.is_empty() && outcome.uncounted.iter().all(|slice| bad.contains(&slice.0))
+        );
+        assert_eq!(outcome.spooled, outcome.uncounted, "{case}");
+    }
+}
+
+#[test]
 fn a_damaged_file_stays_for_the_operator() {
     for keeps in [false, true] {
         let mut rig = after_an_outage(keeps);

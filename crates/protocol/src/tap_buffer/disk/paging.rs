@@ -8,6 +8,8 @@
 //! A slice that has been sent stays until its answer. So one that the disk loses is in no record. Once overdue ones fill half of
 //! the memory, a shard is sent no more until it answers.
 
+use std::collections::BTreeSet;
+
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
 use super::{BatchId, BatchRead, HUNG_AFTER, RETRY_AFTER, ReadFault, ReadJob, Reading, WRITE_AFTER};
@@ -107,8 +109,8 @@ impl TapBuffer {
         (id, self.shards_where(|queue| wanted(queue).is_some_and(|time| (id.from..id.to).contains(&time))))
     }
 
-    /// What cannot be read is dropped, and a gap. After an I/O error that takes 20 s, and it still goes to the spool if it can
-    /// be read later.
+    /// What cannot be read is dropped, and a gap. After an I/O error it is tried again first, and it still goes to the spool
+    /// if it can be read later.
     pub fn handle_read(&mut self, read: Result<BatchRead, ReadFault>, now: SteadyTime) {
         let (id, mut shards) = match self.disk.reading.take() {
             Some(Reading::Batch { id, shards }) => (id, shards),
@@ -117,13 +119,14 @@ impl TapBuffer {
         };
         let has_failed =
             read.as_ref().map_or_else(|&own| own == ReadFault::Failed, |own| !own.failed.is_empty());
-        let retries = self.note_read(has_failed, now);
+        let retry_at = self.note_read(has_failed, &shards, now);
+        let retries = retry_at.is_some();
         let (span, step_start) = (id.from..id.to, self.step_of(id.to - MICROSECOND));
         let lacking = self.shards_where(|queue| queue.away.contains(id.to - MICROSECOND));
         // Where a shard is past the batch, another agent may have delivered it.
         let is_passed = self.queues.iter().any(|queue| queue.committed > id.from);
         let Some(stored) = self.disk.stored.get_mut(&id.to).filter(|stored| stored.id == id) else { return };
-        stored.retry_at = if retries { now + RETRY_AFTER } else { SteadyTime::ZERO };
+        stored.retry_at = retry_at.unwrap_or(SteadyTime::ZERO);
         stored.remains.is_doubtful |= has_failed && is_passed && self.has_predecessor;
         let BatchRead { slices, damaged: mut lost, failed } = match read {
             Ok(read) => read,
@@ -163,12 +166,31 @@ impl TapBuffer {
         }
     }
 
-    /// Returns whether the read is to be tried again. A disk that has failed for good costs one wait, and not one for each file.
-    fn note_read(&mut self, has_failed: bool, now: SteadyTime) -> bool {
+    /// Returns when the read is to be tried again. A disk that has failed for good costs one wait, and not one for each file.
+    fn note_read(&mut self, has_failed: bool, shards: &[u16], now: SteadyTime) -> Option<SteadyTime> {
         let (began, earlier) = (self.disk.read_began_at, self.disk.failed_reads.take());
-        let since = earlier.filter(|own| began < own.end + HUNG_AFTER).map_or(began, |own| own.start);
+        let earlier = earlier.filter(|own| began < own.end + HUNG_AFTER);
+        let since = earlier.as_ref().map_or(began, |own| own.start);
         self.disk.failed_reads = has_failed.then_some(since..now);
-        has_failed && now < since + HUNG_AFTER
+        if !has_failed || now >= since + HUNG_AFTER {
+            return None;
+        }
+        let took = now - began;
+        if RETRY_AFTER + took < self.spare_lag(shards) {
+            return Some(now + RETRY_AFTER);
+        }
+        // Even a tap that cannot wait tries twice, unless the read takes longer than its batch lasts.
+        (earlier.is_none() && took < self.hello.step).then_some(now)
+    }
+
+    /// For how long these shards can still be held up. A tap that is given up loses its sound packets too.
+    fn spare_lag(&self, shards: &[u16]) -> Micros {
+        // A watermark moves by whole steps. The last quarter is for the link, and for the reads that follow.
+        let most = self.max_lag.saturating_sub(2 * self.hello.step) / 4 * 3;
+        let nodes =
+            BTreeSet::from_iter(shards.iter().filter_map(|&shard| self.queues[usize::from(shard)].route));
+        let lags = nodes.into_iter().map(|node| self.backlogs[node].owed(self.sent(node)));
+        most.saturating_sub(lags.max().unwrap_or_default())
     }
 
     /// An earlier agent that is still running removes the files for which it gets its answers.
