@@ -37,6 +37,9 @@ The same tester showed the worse mistake: a lull in the traffic that needs the l
 nine tenths of it. And what was usual followed each count, so the traffic's slow return went unseen. Now a gap ends only once surely under an eighth still lacks, and a rise never
 becomes usual. The price: beside much one-way traffic, a route that moves only after its open connections have ended may need `forget-mirrors`, and so may a drift in that traffic.
 
+Its last find: shards do not wait for a verdict, and after an outage they were minutes further on when it came. A gap then reached back only one minute, and up to 472 records were
+whole and wrong, in 3 of 12 runs. It now reaches back to where the shard first heard of the loss, as a late gap.
+
 Not built: a sketch of the addresses that a side carried. A side's new connections need share no address with its old ones.
 
 ## Measured

@@ -131,8 +131,9 @@ impl LostDirections {
     pub fn gaps(&mut self, shard: u16, step: Range<CaptureTime>) -> Vec<(TapId, Range<CaptureTime>)> {
         let mut gaps = Vec::new();
         for (loss, told) in &mut self.told {
+            // In a backlog the shard may be minutes further on when the verdict comes.
+            let given = told.given.entry(shard).or_insert(step.start.saturating_sub(REACH));
             for gap in self.verdicts.gaps(loss) {
-                let given = told.given.entry(shard).or_insert(step.start.saturating_sub(REACH));
                 let new = gap.start.max(*given)..gap.end.min(told.until).min(step.end);
                 if !new.is_empty() {
                     *given = new.end;

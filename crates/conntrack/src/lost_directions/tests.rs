@@ -134,3 +134,22 @@ fn a_small_part_of_a_moved_route_that_returns_to_a_failed_mirror_is_a_gap() {
     assert_eq!(cluster.first_gap(0..20, [(100, 0); 2]), None);
     assert!(cluster.first_gap(20..100, [(90, 10); 2]).is_some(), "it is not marked");
 }
+
+#[test]
+fn a_gap_reaches_back_to_its_start_although_a_backlog_has_outrun_the_verdict() {
+    let (mut process, mut verdicts) = (LostDirections::default(), Verdicts::default());
+    let at = |second: u64| LOST_AT + second * SECOND;
+    for second in 1..200 {
+        process.handle_loss(7, &LostDirection { span: LOST_AT..at(second), both_ways_percent: Some(50) });
+        assert_eq!(process.gaps(0, at(second - 1)..at(second)), []);
+        for Question { loss, window, .. } in process.questions(0, at(second)) {
+            let tally =
+                Tally { whole: Whereabouts { nowhere: 20, ..Whereabouts::default() }, ..Tally::default() };
+            process.handle_answer(Answer { loss, due: window.end, tally }, (0, 1));
+        }
+    }
+    // The first counts have found no leader.
+    process.take_counts().iter().skip(30).for_each(|count| verdicts.handle_count(0, count, 1));
+    process.verdicts = Arc::new(verdicts);
+    assert_eq!(process.gaps(0, at(199)..at(200)), [(7, LOST_AT..at(199))]);
+}

@@ -17,7 +17,7 @@ use super::whole::{Whereabouts, WholeCase};
 
 /// A verdict waits so long for evidence.
 const PATIENCE: Micros = Micros::from_secs(8);
-/// A gap begins at most so long before it is found.
+/// A shard's gap begins at most so long before it has heard of the loss. Another node had the shard then.
 pub const REACH: Micros = MINUTE;
 /// A loss is kept for so long after its end, for shards that trail.
 pub const KEPT: Micros = MINUTE.times(10);
@@ -155,7 +155,7 @@ impl Inquiry {
             (_, Finding::Lost) | (Verdict::Overdue, Finding::Unsure) => {
                 self.verdict = Verdict::Lost;
                 self.gaps.retain(|gap| window.end.saturating_since(gap.end) < KEPT);
-                self.gaps.push(self.cleared_until.max(window.end.saturating_sub(REACH))..CaptureTime::MAX);
+                self.gaps.push(self.cleared_until.max(window.end.saturating_sub(KEPT))..CaptureTime::MAX);
             }
             // It may have been lost too late in the window to show.
             (_, Finding::Found) => {

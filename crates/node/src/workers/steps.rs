@@ -51,3 +51,24 @@ impl Steps {
         Ok((long, lost))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crosstap_protocol::ids::ShardId;
+    use crosstap_timing::CaptureTime;
+
+    use super::*;
+
+    #[test]
+    fn a_step_is_told_of_from_its_first_second_until_its_end() {
+        let (mut steps, clock) = (Steps::default(), Arc::new(ThreadClock::own().unwrap()));
+        let outline =
+            StepOutline { shard: ShardId(7), start: CaptureTime::ZERO, packets: 4, slices: Vec::new() };
+        steps.begin(0, &clock, outline);
+        let began = steps.0[0].began;
+        let told = |steps: &mut Steps, ms| steps.review(began + Duration::from_millis(ms)).unwrap().0.len();
+        assert_eq!([0, 999, 1000].map(|ms| told(&mut steps, ms)), [0, 0, 1]);
+        assert!(!steps.end(&clock));
+        assert_eq!(told(&mut steps, 2000), 0);
+    }
+}
