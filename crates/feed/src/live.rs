@@ -58,6 +58,8 @@ pub struct LiveFeed {
     /// Those of the last agent's that have shown no frame yet. `None` until it has been given them.
     pub inherited_counts: Option<MirrorCounts>,
     inherited_gaps: Vec<Range<CaptureTime>>,
+    /// A predecessor has checked the numbers of the frames before this time, however old those are that it has left.
+    predecessor_reached: CaptureTime,
     /// Its pipe carried the mirror's traffic until it stopped giving fresh frames. Other frames do not count, since the
     /// next agent of a dark tap waits for that traffic.
     pub is_stuck: bool,
@@ -92,6 +94,7 @@ impl LiveFeed {
             began: began.min(clocks.cluster()),
             inherited_counts: None,
             inherited_gaps: Vec::new(),
+            predecessor_reached: CaptureTime::ZERO,
             is_stuck: false,
         };
         // Frames that were captured before it started may have been stamped before the clock stepped.
@@ -116,8 +119,10 @@ impl LiveFeed {
             self.handle_round(Round::losing(Loss::Before(CaptureTime::MAX)));
         }
         self.feed.mirror_order.correction = self.clock.correction;
+        self.predecessor_reached = buffer.predecessor_reached();
         if buffer.expected.poll_forget() {
             self.feed.forget_dark_sources(self.clock.reached());
+            self.feed.mirror_order.forgotten = self.clock.reached();
         }
         self.feed.inherit_sources(buffer.expected.inherited(), self.began);
     }
@@ -227,8 +232,10 @@ impl LiveFeed {
         let Some(counts) = self.inherited_counts.as_mut().filter(|counts| !counts.last.is_empty()) else {
             return;
         };
+        counts.last.retain(|last| last.time >= self.feed.mirror_order.forgotten);
         for (first, opens_session) in self.feed.mirror_order.take_first_frames() {
-            let Some(since) = counts.settle(first, opens_session) else { continue };
+            let since = counts.settle(first, opens_session);
+            let Some(since) = since.filter(|_| first.time >= self.predecessor_reached) else { continue };
             let earlier = since..counts.until.min(first.time);
             self.inherited_gaps.extend((!earlier.is_empty()).then_some(earlier));
             self.feed

@@ -68,6 +68,8 @@ pub(super) enum Due {
 pub(super) struct MirrorOrder {
     /// What has been taken off the stamps of the frames that it is given.
     pub correction: Correction,
+    /// The operator has said that what has been silent since then is gone, so its session's ID may be used again.
+    pub forgotten: CaptureTime,
     sessions: BTreeMap<MirrorSession, Vec<Counter>>,
     /// The frames of no session.
     others: Counter,
@@ -127,7 +129,8 @@ impl MirrorOrder {
             return counters[at].insert(erspan, frame);
         }
         // The switch may have started over, or many frames may be missing.
-        frame.lost_since = counters.iter().map(|counter| counter.last).max().or(frame.lost_since);
+        let last = counters.iter().map(|counter| counter.last).max();
+        frame.lost_since = last.filter(|&last| last >= self.forgotten).or(frame.lost_since);
         if counters.len() == MAX_COUNTERS {
             counters.retain(|counter| !counter.held.is_empty());
         }
@@ -198,10 +201,13 @@ impl MirrorOrder {
         frames
     }
 
-    /// The last one of each counter.
+    /// The last one of each counter that has not been forgotten.
     pub fn last_frames(&self) -> impl Iterator<Item = NumberedFrame> {
         self.sessions.iter().flat_map(|(&session, counters)| {
-            let numbers = counters.iter().filter_map(|counter| counter.numbers);
+            let numbers = counters
+                .iter()
+                .filter(|counter| counter.last >= self.forgotten)
+                .filter_map(|counter| counter.numbers);
             numbers.filter_map(move |numbers| Some(numbered(session, numbers.released?)))
         })
     }

@@ -167,12 +167,13 @@ impl PipeRounds {
     pub fn handle_time(&mut self, live: &mut LiveFeed, now: CaptureTime, max_lag: Option<Micros>) {
         self.pace.max_lag = max_lag.unwrap_or(self.pace.max_lag);
         let is_busy = live.feed.owing_sources(live.clock.reached()).iter().any(TrafficSource::has_frames);
-        let PipeProgress { vouched, reached, doubt, stepped_to } = self.pace.handle_round(now, is_busy);
-        if stepped_to.is_some() {
+        let PipeProgress { vouched, reached, doubt, steps } = self.pace.handle_round(now, is_busy);
+        if !steps.is_empty() {
             tracing::warn!(tap = self.tap, "its capture's clock has stepped forward, which is a gap");
         }
-        let loss = stepped_to.max(doubt.map(|_| now)).map(Loss::Before);
-        live.handle_round(Round { loss, ..Round::empty() });
+        for loss in steps.into_iter().chain(doubt.map(|_| Loss::Before(now))) {
+            live.handle_round(Round::losing(loss));
+        }
         live.is_stuck = matches!(doubt, Some((PipeDoubt::Overdue, _)))
             && live.feed.last_frame() >= live.clock.time_of(self.pace.fresh());
         // The order of frames in a gap is not worth a wait.

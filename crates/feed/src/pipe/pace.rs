@@ -7,6 +7,7 @@ use crosstap_protocol::clock::CLOCK_JUMP;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use super::lead::PipeLead;
+use crate::Loss;
 
 /// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
 pub(super) const PIPE_DELAY: Micros = Micros::from_secs(2);
@@ -23,8 +24,8 @@ pub(super) struct PipeProgress {
     pub reached: CaptureTime,
     /// An interface that makes a gap of all that has not left, up to the present.
     pub doubt: Option<(PipeDoubt, usize)>,
-    /// An interface's clock has stepped forward, to about this time.
-    pub stepped_to: Option<CaptureTime>,
+    /// A gap for each interface whose clock has stepped forward.
+    pub steps: Vec<Loss>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,10 +106,10 @@ impl PipePace {
             self.silent_from = now;
         }
         let (patience, mut vouched, mut doubt) = (self.patience(), CaptureTime::MAX, None);
-        let mut stepped_to = None;
+        let mut steps = Vec::new();
         for (number, interface) in self.interfaces.iter_mut().enumerate() {
-            let newest = interface.stamps.map(|(_, newest)| newest);
-            stepped_to = stepped_to.max(newest.filter(|&newest| interface.lead.handle_round(newest, now)));
+            steps.extend(interface.stamps.and_then(|stamps| interface.lead.handle_round(stamps, now)));
+            vouched = vouched.min(interface.lead.doubts_from(now).unwrap_or(CaptureTime::MAX));
             let own_doubt = interface.review(now, self.max_skew, patience);
             doubt = doubt.max(own_doubt.map(|doubt| (doubt, number)));
             let awaited = interface.awaits_statistics_from(now, patience);
@@ -117,7 +118,7 @@ impl PipePace {
         // A backlog comes in pieces. Passing one would give its frames wrong times.
         let is_silent = now.abs_diff(self.silent_from) >= PIPE_DELAY;
         let wait = if is_silent && (is_busy || doubt.is_some()) { PIPE_DELAY } else { patience };
-        PipeProgress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt, stepped_to }
+        PipeProgress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt, steps }
     }
 
     /// Statistics that come now may report drops from this time on.

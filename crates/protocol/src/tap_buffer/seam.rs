@@ -28,7 +28,7 @@ pub(super) struct Seam {
     /// Where the shards stood when this agent met them.
     positions: BTreeSet<CaptureTime>,
     /// They may also have had the predecessor's slices up to any line until this one.
-    last_told: CaptureTime,
+    pub last_told: CaptureTime,
     moved_until: CaptureTime,
 }
 

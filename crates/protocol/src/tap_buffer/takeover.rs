@@ -44,6 +44,11 @@ impl TapBuffer {
         self.hold.as_ref()?.whole_from()
     }
 
+    /// The end of the predecessor's last batch that a node has told this successor of, or zero.
+    pub fn predecessor_reached(&self) -> CaptureTime {
+        self.seam.as_ref().map_or(CaptureTime::ZERO, |seam| seam.last_told)
+    }
+
     /// For how long a successor can hold its traffic, at the mean rate of what it holds now. `None` if that is nothing.
     pub fn can_hold(&self) -> Option<Micros> {
         let held = self.captured - self.oldest().filter(|_| self.held_bytes + self.disk.away_bytes > 0)?;

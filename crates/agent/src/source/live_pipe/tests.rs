@@ -580,3 +580,32 @@ fn sparse_frames_that_are_handed_over_in_blocks_show_no_step() {
         assert_eq!(tap.gaps_ms(), [], "seed {seed}, blocks of {block_ms} ms");
     }
 }
+
+#[test]
+fn frames_between_keep_alives_that_are_in_step_with_the_blocks_show_no_step() {
+    for (period_ms, connection_ms) in [(240, 1000), (240, 4000), (960, 1000), (960, 4000)] {
+        let mut tap = Tap::start(1);
+        tap.run(180_000, |tap, ms| {
+            if ms.is_multiple_of(period_ms) {
+                tap.frame(0, ms - 200);
+            }
+            if ms.is_multiple_of(240) && ms % 80_000 >= 80_000 - connection_ms {
+                tap.frame(0, ms - 20);
+            }
+        });
+        assert_eq!(tap.gaps_ms(), [], "every {period_ms} ms, and a connection of {connection_ms} ms");
+    }
+}
+
+#[test]
+fn a_clock_that_is_set_right_is_a_gap_although_its_tool_hands_over_blocks() {
+    let mut tap = Tap::start(1);
+    tap.run(60_000, |tap, ms| {
+        if ms.is_multiple_of(240) {
+            let newest_ms = if ms < 31_000 { ms - 100 } else { ms };
+            [120, 0].into_iter().for_each(|age_ms| tap.frame(0, newest_ms - age_ms));
+        }
+    });
+    let gaps = tap.sent_gaps();
+    assert!(gaps.contains(EPOCH + 31_000 * MILLISECOND) && !gaps.contains(EPOCH + 35_000 * MILLISECOND));
+}
