@@ -264,6 +264,7 @@ These mechanisms are gone too, though entries that still hold speak of them:
 | [Every known bug](known-bugs.md) | A file for each bug, and what is only suspected |
 | [Real TCP through dying links](real-tcp-through-dying-links.md) | Whether a sound link is blamed or called dead, run by run |
 | [The testers of 0.8.0](testers-of-0.8.0.md) | What they found and checked, their leads, and the runs after the fixes |
+| [The testers of 0.9.0](testers-of-0.9.0.md) | What they found in it and in its first fixes, and their leads |
 | [Deletions](deletions.md), [what counts as delivered](what-counts-as-delivered.md), [admitted limits](admitted-limits.md) | Every place that deletes or calls something delivered; which limits are bugs |
 | [The last check of 0.7.0](check-after-low-shards.md), and those at [2a164900](check-after-spare-copies.md) and [cf5fbd9d](last-check-of-0.7.0.md) | The promises, the fault test, the simulator and a soak, after the last fix |
 | The check of the promises, on [0.9.0](promise-check-of-0.9.0.md), [takeovers and pauses](promise-check-of-takeovers-and-pauses.md), [turns and commits in flight](promise-check-of-turns-and-commits.md), [0.7.0](promise-check-of-0.7.0.md), [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
