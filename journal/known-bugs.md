@@ -12,7 +12,6 @@ No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more
 | `a_table_gets_once_each_row_that_its_rules_keep` once found 4 rows for 2 under a rule on `first_seen`, on an overloaded machine. It kept no rows, so they may have been doubled or not yet expired. 30 more runs passed, and it now prints them | [shipping](asking-the-table.md) |
 | With `SEEDS=600`, seed 557 of `unruly_late_packets_are_counted_once_change_no_whole_record_and_survive_failovers` has two partial records that name a second tap only without failovers. 6678324b has that too. Not traced | |
 | After an upgrade from 0.8.0, `status` once did not count the records that the nodes' stop had made late. In 13 upgrades of real processes it did | [counting late](counting-late.md#late-records-in-an-upgrade) |
-| `fetched_packets_give_the_clusters_counts_and_missing_taps_and_times_are_named` once found one of eight round trips null in the cluster's records, on a machine that was compiling. `analyze` of the same packets had it. The test kept no marks, and 48 more runs passed | |
 | The fault test's own test once missed a planted fault, "a refused slice is in records", on starved cores. It passed when run again, and was not traced | |
 | A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |

@@ -53,6 +53,8 @@ pub(crate) struct HeldFrame {
     pub position: u64,
     /// `time` is not the frame's own.
     pub restamped: bool,
+    /// The capture itself has given it a stand-in, which is in its place among the other times.
+    pub has_stand_in: bool,
     /// Frames may be missing before it, or the clock stepped there.
     pub after_gap: bool,
     pub seam: FrameSeam,

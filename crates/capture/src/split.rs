@@ -2,13 +2,14 @@
 
 use std::io::{self, Read};
 
+use crosstap_packet::STAND_IN_COMMENT;
 use crosstap_timing::CaptureTime;
 
 use crate::CaptureFault;
 use crate::records::{PacketRecord, Records, pcapng};
 
 /// Gives `each` an interface's number, as in [`Contents`](crate::Contents), and the next bytes of its stream. A stream
-/// has its frames with their drop counts, and a section for each of the capture's, but no statistics. Returns what
+/// has its frames with their drop counts and stand-ins, and a section for each of the capture's, but no statistics. Returns what
 /// ended the capture early.
 pub fn split(
     reader: Box<dyn Read + Send>,
@@ -48,8 +49,16 @@ fn write_packet(out: &mut Vec<u8>, record: &PacketRecord, data: &[u8]) {
     // A time that is out of range reads as none.
     let time_us = record.time.unwrap_or(CaptureTime::MAX).as_micros();
     let header = [0, (time_us >> 32) as u32, time_us as u32, data.len() as u32, record.wire_len];
-    let drops = [option(pcapng::DROP_COUNT, 8), record.dropped, 0];
-    write_block(out, pcapng::ENHANCED_PACKET, &header, data, if record.dropped > 0 { &drops } else { &[] });
+    let mut options = Vec::new();
+    if record.dropped > 0 {
+        options.extend([option(pcapng::DROP_COUNT, 8), record.dropped, 0]);
+    }
+    if record.has_stand_in {
+        options.push(option(pcapng::COMMENT, STAND_IN_COMMENT.len()));
+        let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte));
+        options.extend(STAND_IN_COMMENT.as_bytes().chunks(4).map(word));
+    }
+    write_block(out, pcapng::ENHANCED_PACKET, &header, data, &options);
 }
 
 fn option(code: u16, len: usize) -> u32 {

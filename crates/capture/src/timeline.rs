@@ -216,7 +216,7 @@ impl StampTimeline {
     }
 
     pub fn hold(&mut self, record: &PacketRecord, bytes: &[u8], seam: FrameSeam, after_gap: bool) {
-        let PacketRecord { link_type, wire_len, .. } = *record;
+        let PacketRecord { link_type, wire_len, has_stand_in, .. } = *record;
         // Writers that have no clock leave zeros.
         let stamp = record.time.filter(|&stamp| stamp > CaptureTime::ZERO || self.position == 0);
         if std::mem::take(&mut self.passing) {
@@ -249,7 +249,17 @@ impl StampTimeline {
         let mut data = spare.filter(fits).unwrap_or_default();
         bytes.clone_into(&mut data);
         let (position, restamped) = (self.position, stamp.is_none());
-        let frame = HeldFrame { time: now, position, restamped, after_gap, seam, link_type, wire_len, data };
+        let frame = HeldFrame {
+            time: now,
+            position,
+            restamped,
+            has_stand_in,
+            after_gap,
+            seam,
+            link_type,
+            wire_len,
+            data,
+        };
         self.unjudged.push_back(frame);
     }
 
@@ -264,7 +274,7 @@ impl StampTimeline {
         let Some(first) = self.sorter.pop() else { return false };
         self.after_gap = self.finds_gap_before(&first);
         self.given = first.time.min(MAX_TIME).max(self.given);
-        self.restamped = first.restamped || self.given != first.time;
+        self.restamped = first.restamped || first.has_stand_in || self.given != first.time;
         let is_empty = self.unjudged.is_empty() && self.sorter.first().is_none();
         let has_clock = self.clock.is_some_and(|clock| clock > CaptureTime::ZERO);
         self.passing = is_empty && self.calm_needed == 0 && has_clock && self.given == self.now();

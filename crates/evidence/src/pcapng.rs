@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 
-use crosstap_packet::{Marks, TapId};
+use crosstap_packet::{Marks, STAND_IN_COMMENT, TapId};
 use pcap_file::DataLink;
 use pcap_file::pcapng::PcapNgWriter;
 use pcap_file::pcapng::blocks::enhanced_packet::{EnhancedPacketBlock, EnhancedPacketOption};
@@ -46,7 +46,7 @@ pub fn write_pcapng(
     for (tap, packet) in fetched.packets(wanted) {
         let (headers, original_len) = packet.rebuild_headers();
         let is_restamped = packet.segment.marks.any(Marks::RESTAMPED);
-        let comment = is_restamped.then_some("The capture's clock misbehaved, and this time is a stand-in.");
+        let comment = is_restamped.then_some(STAND_IN_COMMENT);
         file.write_pcapng_block(EnhancedPacketBlock {
             interface_id: interfaces[&tap],
             timestamp: packet.segment.time.since_zero().to_duration(),

@@ -62,6 +62,9 @@ pub struct Frame<'a> {
     pub data: &'a [u8],
 }
 
+/// The pcapng comment on a frame whose time is a stand-in. Files hold these very words, and are read by them.
+pub const STAND_IN_COMMENT: &str = "The capture's clock misbehaved, and this time is a stand-in.";
+
 /// A frame of a live feed.
 pub type LiveFrame<'a> = (Frame<'a>, FrameNotes);
 

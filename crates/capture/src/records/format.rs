@@ -37,10 +37,9 @@ impl CaptureFormat {
     pub fn usual_record(&self, unread: &[u8]) -> Option<PacketRecord> {
         match self {
             CaptureFormat::Pcap(pcap) => pcap.record(unread).ok(),
-            CaptureFormat::PcapNg(section) => section
-                .record(unread)
-                .ok()
-                .filter(|record| record.link_type != erf::LINK_TYPE && record.dropped == 0),
+            CaptureFormat::PcapNg(section) => section.record(unread).ok().filter(|record| {
+                record.link_type != erf::LINK_TYPE && record.dropped == 0 && !record.has_stand_in
+            }),
             _ => None,
         }
         .filter(|record| record.link_type != link_type::NFLOG)

@@ -109,6 +109,7 @@ impl Pcap {
             interface: self.interface,
             dropped: 0,
             has_long_fraction: micros > 1_000_000,
+            has_stand_in: false,
             data_at: dialect.header_len,
             data_len,
             len,

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 
+use crosstap_packet::STAND_IN_COMMENT;
 use crosstap_timing::{CaptureTime, SignedMicros};
 
 use super::interfaces::{InterfaceTable, Notice, Stated, When};
@@ -16,7 +17,8 @@ const INTERFACE_STATISTICS: u32 = 5;
 pub const ENHANCED_PACKET: u32 = 6;
 pub const SECTION_HEADER: u32 = 0x0a0d_0d0a;
 
-/// The options `if_name` and `epb_dropcount`.
+/// The options `opt_comment`, `if_name` and `epb_dropcount`.
+pub const COMMENT: u16 = 1;
 pub const NAME: u16 = 2;
 pub const DROP_COUNT: u16 = 4;
 const PACKET_FLAGS: u16 = 2;
@@ -125,6 +127,7 @@ impl Section {
                     interface: interface.number,
                     dropped,
                     has_long_fraction: false,
+                    has_stand_in: options.is_some_and(|options| has_stand_in(order, options)),
                     data_at: header.len(),
                     data_len,
                     len,
@@ -141,6 +144,7 @@ impl Section {
                     interface: interface.number,
                     dropped: 0,
                     has_long_fraction: false,
+                    has_stand_in: false,
                     data_at: header.len(),
                     data_len,
                     len,
@@ -281,6 +285,11 @@ fn is_damaged(order: ByteOrder, bytes: &[u8]) -> bool {
     flags
         .and_then(|(_, value)| value.first_chunk::<4>())
         .is_some_and(|flags| order.u32(flags, 0) & DAMAGE != 0)
+}
+
+#[inline(never)]
+fn has_stand_in(order: ByteOrder, bytes: &[u8]) -> bool {
+    options(order, bytes).map_while(Result::ok).any(|option| option == (COMMENT, STAND_IN_COMMENT.as_bytes()))
 }
 
 /// `epb_dropcount`, from an enhanced packet's options.

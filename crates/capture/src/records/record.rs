@@ -21,6 +21,8 @@ pub(crate) struct PacketRecord {
     pub dropped: u32,
     /// The fraction of its timestamp is over a second.
     pub has_long_fraction: bool,
+    /// Its writer says that its time is a stand-in.
+    pub has_stand_in: bool,
     pub(super) data_at: usize,
     pub(super) data_len: usize,
     /// The record's length in the stream, with headers and padding.

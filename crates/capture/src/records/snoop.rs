@@ -45,6 +45,7 @@ impl Snoop {
         }
         Ok(PacketRecord {
             has_long_fraction: false,
+            has_stand_in: false,
             time: Some(CaptureTime::from_secs(seconds.into()) + Micros::from_narrow(micros)),
             link_type: link_type::ETHERNET,
             wire_len,

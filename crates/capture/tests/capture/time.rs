@@ -142,3 +142,29 @@ fn after_a_large_step_back_intervals_stay_true_until_the_clock_catches_up() {
         assert!((0..9000).all(|at| at == 5000 || times[at].0 == expected[at]));
     }
 }
+
+#[test]
+fn a_time_that_a_fetched_file_calls_a_stand_in_stays_one() {
+    let (stamps, marked) = (steady(START, 5000), [0, 500, 2000, 3000, 3001, 4999]);
+    let packet = |(at, time): (u64, &CaptureTime)| {
+        let comment = match at {
+            _ if marked.contains(&at) => "The capture's clock misbehaved, and this time is a stand-in.",
+            4000 => "Look at this one.",
+            _ => "",
+        };
+        let option = LITTLE.fields(&[(1, 2), (comment.len() as u64, 2)]);
+        let option = if comment.is_empty() { Vec::new() } else { [&option, comment.as_bytes()].concat() };
+        let ticks = time.as_micros();
+        let fields = LITTLE.fields(&[(0, 4), (ticks >> 32, 4), (ticks, 4), (4, 4), (1500, 4), (at, 4)]);
+        LITTLE.block(6, &[fields, option].concat())
+    };
+    let mut file = [LITTLE.section(), LITTLE.interface(1, 6, 0)].concat();
+    file.extend((0..).zip(&stamps).flat_map(packet));
+    let mut part = Vec::new();
+    let reader = Box::new(std::io::Cursor::new(file.clone()));
+    crosstap_capture::split(reader, |_, bytes| std::io::Write::write_all(&mut part, bytes)).unwrap();
+    let expected = Vec::from_iter((0..).zip(&stamps).map(|(at, &time)| (time, marked.contains(&at))));
+    for frames in [read_file(&file), read_pipe(&file), read_file(&part)] {
+        assert!(by_position(whole(frames)) == expected);
+    }
+}
