@@ -11,6 +11,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::shards::{ShardFinder, describe_pause};
+use crate::taps::is_brief_stall;
 use crate::{ANSWER_TIME, NodeAnswer, NodeReply, Question, Survey};
 
 /// All nodes together are asked for at most this many matches.
@@ -38,12 +39,15 @@ impl Surveyor {
     /// wrong filter, and otherwise only if no node answers at all.
     pub async fn ask(&self, filter: &RecordFilter, rows: usize) -> anyhow::Result<Survey> {
         filter.check()?;
-        let status = self.admin.status_now().await?;
+        let mut status = self.admin.status_now().await?;
         let taps: Vec<_> = status.taps.iter().map(|tap| tap.name.as_str()).collect();
         if let Some(name) = filter.taps().into_iter().find(|name| !taps.contains(name)) {
             let known = crosstap_config::some_of(&taps);
             bail!(ReportError::UnknownName(format!("the cluster has no tap {name:?}. Its taps: {known}")));
         }
+        // Nothing is open after a run, whatever has become of its taps.
+        let now = crosstap_host::clock::wall_time().as_capture();
+        status.taps.retain(|tap| !status.finished && !is_brief_stall(tap.state, tap.watermark, now));
         // Two legs of a NAT make one row.
         let mut survey = self.ask_all(&status, filter.clone(), rows.saturating_mul(2)).await;
         if let Some(of_legs) = RecordFilter::of_other_legs(survey.pieces.records.iter()) {
@@ -63,9 +67,7 @@ impl Surveyor {
         let answers = nodes.iter().map(|node| async move {
             self.ask_node(node, question).await.map_err(|error| format!("{error:#}"))
         });
-        // Nothing is open after a run, whatever has become of its taps.
-        let taps = if status.finished { &[][..] } else { &status.taps };
-        Survey::of(status.shards - status.paused_shards, taps, join_all(answers).await)
+        Survey::of(status.shards - status.paused_shards, &status.taps, join_all(answers).await)
     }
 
     async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<NodeAnswer> {

@@ -3,6 +3,13 @@
 use std::collections::BTreeMap;
 
 use crosstap_protocol::status::{TapState, TapStatus};
+use crosstap_timing::{CaptureTime, PATIENCE};
+
+/// Whether a tap has only just fallen silent. The shards then wait for it, so an answer trails a little more, and lacks
+/// nothing. Shards that go on without it say so themselves.
+pub(crate) fn is_brief_stall(state: TapState, watermark: Option<CaptureTime>, now: CaptureTime) -> bool {
+    state == TapState::Silent && watermark.is_some_and(|watermark| watermark.abs_diff(now) < PATIENCE)
+}
 
 /// Why a tap's packets are not all counted. Of several causes, the greatest is told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,5 +65,21 @@ impl LackingTaps {
             ))
         };
         causes.into_iter().filter_map(doubt).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_silence_that_the_shards_wait_out_is_a_brief_stall() {
+        let is_brief = |state, watermark: Option<u64>| {
+            is_brief_stall(state, watermark.map(CaptureTime::from_secs), CaptureTime::from_secs(100))
+        };
+        assert!(is_brief(TapState::Silent, Some(98)));
+        // A clock that is far behind the tap's must not hide a long silence.
+        assert!(![None, Some(95), Some(160)].into_iter().any(|own| is_brief(TapState::Silent, own)));
+        assert!(!is_brief(TapState::Missing, Some(98)));
     }
 }
