@@ -8,6 +8,6 @@
 
 **Fix.** The pcapng reader knows the comment, and so does the splitting of a file by interface. Files that 0.9.0 fetched have the same words. The cluster test is unchanged.
 
-**Test.** `a_time_that_a_fetched_file_calls_a_stand_in_stays_one`.
+**Test.** `a_time_that_a_fetched_file_calls_a_stand_in_stays_one`. With every 23rd packet of the cluster test held until a control frame had passed, 8 of 8 runs failed with 0.9.0's `analyze`, each with a null, and none of 8 with the new one.
 
 **Cost.** One more look at the options of a pcapng packet that has any.
