@@ -11,7 +11,7 @@ use crosstap_timing::{CaptureTime, ClockMove, MINUTE, Micros, SignedMicros};
 
 use crate::bounds::WayName;
 use crate::evidence::{Precedence, Proof};
-use crate::ways::{Accusation, Way};
+use crate::ways::{Accusation, Clients, TapClients, Way};
 
 #[derive(Default)]
 pub struct Doubts {
@@ -51,14 +51,32 @@ impl Doubts {
         }
         let took = self.raised.remove(&name).map(|own| own.took);
         took.inspect(|&took| way.forget_before(until.saturating_sub(2 * took)));
-        let Accusation { since, after, .. } = way.accusation(new.proof, SignedMicros::ZERO, tolerance)?;
+        let mut suspects = vec![new.from, new.to];
+        let are_enough = |few: &Clients| {
+            suspects = self.suspects(few, [new.from, new.to], until);
+            !suspects.is_empty()
+        };
+        let Accusation { since, after, .. } =
+            self.ways[&name].accusation(new.proof, SignedMicros::ZERO, tolerance, are_enough)?;
         self.raised.insert(name, Raised { until, took: took.unwrap_or(until.saturating_since(since)) });
         let start = after.saturating_sub(step);
-        let tap = std::cmp::max_by_key(new.from, new.to, |&tap| self.blame(tap, start));
+        let tap = suspects.into_iter().max_by_key(|&tap| self.blame(tap, start))?;
         let doubted = self.doubted.entry(tap).or_default();
         let span = start.max(*doubted)..until;
         *doubted = until.max(*doubted);
         (!span.is_empty()).then_some((tap, ClockMove { span, grace: Micros::ZERO }))
+    }
+
+    /// Those of a way's taps that a `few` clients may put in doubt. One alone must be all that both are known to have, so that no
+    /// other's round trips become null.
+    fn suspects(&self, few: &Clients, taps: [TapId; 2], newest: CaptureTime) -> Vec<TapId> {
+        let ways = self.ways.iter().filter(|((from, to, _), _)| taps.contains(from) || taps.contains(to));
+        let mut known = ways.flat_map(|(_, way)| way.witnesses_since(CaptureTime::ZERO));
+        if few.len() < 2 && known.any(|own| !few.contains(&own)) {
+            return Vec::new();
+        }
+        let clients = TapClients::of(&self.ways, newest, |tap| taps.contains(&tap));
+        taps.into_iter().filter(|&tap| clients.are_most(few, tap)).collect()
     }
 
     /// It is greater for a tap that has contradicted more ways `since` then, or that has fewer to speak for it.

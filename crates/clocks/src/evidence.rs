@@ -32,6 +32,7 @@ pub struct Precedence {
     pub proof: Proof,
     /// Those that share it count as one: in a cluster a client's network, and in files a connection.
     pub witness: u32,
+    pub connection: u32,
     pub time: CaptureTime,
     pub delay: SignedMicros,
 }
@@ -54,7 +55,8 @@ impl Precedence {
                     let [from, to] = [from, to].map(|tap| tap as TapId);
                     let is_handshake = proof == Proof::Answer && !effect.is_plain_ack;
                     let kind = if is_handshake { &mut handshakes } else { &mut all };
-                    kind.push(Precedence { from, to, proof, witness: cause.connection, time, delay });
+                    let connection = cause.connection;
+                    kind.push(Precedence { from, to, proof, witness: connection, connection, time, delay });
                 });
             }
         }

@@ -45,6 +45,7 @@ impl Translations {
                     to,
                     proof: Proof::Ttl,
                     witness,
+                    connection: witness,
                     time,
                     delay,
                 }));

@@ -15,7 +15,7 @@ use crate::evidence::{Evidence, Level, Precedence, Proof};
 use crate::excursions;
 use crate::moves::{COPIES, Delay, Delays, Follower, without_overlaps};
 use crate::solver::Clock;
-use crate::ways::{CLIENTS_A_SECOND, Way};
+use crate::ways::{CLIENTS_A_SECOND, TapClients, Way};
 
 /// A series has a level for each such time, of which it keeps the latest few. Older ones are thinned.
 const LEVEL: Micros = SECOND.times(2);
@@ -166,19 +166,31 @@ impl Steering {
     pub fn review(&mut self, clocks: Vec<Clock>, limit: Micros) -> Review {
         self.forget();
         self.ways.retain(|&name, way| way.forget(self.newest, taken_on(name, &clocks)));
-        let all = self.ways.iter_mut().filter_map(|(&name, way)| Some((name, way.bound(name.2)?))).collect();
-        let accusers = self.accusers(&clocks, &all);
+        let taps = TapClients::of(&self.ways, self.newest, |_| true);
+        let all =
+            self.ways.iter_mut().filter_map(|(&name, way)| Some((name, way.bound(name, &taps)?))).collect();
+        let accusers = self.accusers(&clocks, &all, &taps);
         let (ways, may_correct) = match accusers.values().max() {
-            Some(&since) => (self.bounds_since(since, &accusers), !self.awaits_others(since, &accusers)),
+            Some(&since) => {
+                let ways = self.bounds_since(since, &accusers, &taps);
+                let may_correct = !self.awaits_others(since, &accusers, &ways);
+                (ways, may_correct)
+            }
             None => (all, false),
         };
-        Review { ways, may_correct, moves: self.find_moves(), clocks, limit }
+        Review { ways, may_correct, moves: self.find_moves(&taps), clocks, limit }
     }
 
     /// The ways that call a clock wrong, and since when each has. `all` are the bounds of all ways.
-    fn accusers(&mut self, clocks: &[Clock], all: &WayBounds) -> BTreeMap<WayName, CaptureTime> {
+    fn accusers(
+        &mut self,
+        clocks: &[Clock],
+        all: &WayBounds,
+        taps: &TapClients,
+    ) -> BTreeMap<WayName, CaptureTime> {
         let accusation = |(&name @ (from, to, proof), way): (&WayName, &Way)| {
-            let own = way.accusation(proof, taken_on(name, clocks), SignedMicros::from_micros(ROUNDING))?;
+            let (taken, tolerance) = (taken_on(name, clocks), SignedMicros::from_micros(ROUNDING));
+            let own = way.accusation(proof, taken, tolerance, |few| taps.may_move(few, name))?;
             let counts = match Weight::of(name, own.most, all) {
                 Weight::Void => false,
                 Weight::Doubtful => {
@@ -197,31 +209,43 @@ impl Steering {
     }
 
     /// A clock may have moved at that time, so nothing older speaks for it. An accuser that is still in use keeps all its words.
-    fn bounds_since(&self, since: CaptureTime, accusers: &BTreeMap<WayName, CaptureTime>) -> WayBounds {
+    fn bounds_since(
+        &self,
+        since: CaptureTime,
+        accusers: &BTreeMap<WayName, CaptureTime>,
+        taps: &TapClients,
+    ) -> WayBounds {
         let current = self.ways.iter().filter(|(_, way)| way.witnesses_since(since).len() > 0);
         let bound = |(&name, way): (&WayName, &Way)| {
-            Some((name, way.bound_since(name.2, accusers.get(&name).copied().unwrap_or(since))?))
+            Some((name, way.bound_since(name, accusers.get(&name).copied().unwrap_or(since), taps)?))
         };
         current.filter_map(bound).collect()
     }
 
     /// Whether a way past an accused tap is in use, but has too few clients yet to say which clock is wrong, or by how much. It
     /// gets as long again as the accuser took.
-    fn awaits_others(&self, since: CaptureTime, accusers: &BTreeMap<WayName, CaptureTime>) -> bool {
+    fn awaits_others(
+        &self,
+        since: CaptureTime,
+        accusers: &BTreeMap<WayName, CaptureTime>,
+        bounds: &WayBounds,
+    ) -> bool {
         let accused = HashSet::from_iter(accusers.keys().flat_map(|&(from, to, _)| [from, to]));
         let is_awaited = |(name @ (from, to, _), way): (&WayName, &Way)| {
             (accused.contains(from) || accused.contains(to))
                 && !accusers.contains_key(name)
-                && (1..MANY_CONNECTIONS).contains(&way.witnesses_since(since).len())
+                && !bounds.contains_key(name)
+                && way.witnesses_since(since).len() > 0
         };
         self.patience.values().all(|&until| self.newest < until) && self.ways.iter().any(is_awaited)
     }
 
     /// The latest levels show a quick move soon, and all of them a slow drift.
-    fn find_moves(&self) -> BTreeMap<usize, Vec<ClockMove>> {
+    fn find_moves(&self, taps: &TapClients) -> BTreeMap<usize, Vec<ClockMove>> {
         let since = self.newest.saturating_sub(LEVEL * RECENT_LEVELS as u64);
-        let mut moves = self.delays.since(since).find_moves_shown_by(|tap, all| self.are_enough(tap, all));
-        for (tap, slow) in self.delays.find_moves_shown_by(|tap, all| self.are_enough(tap, all)) {
+        let mut moves =
+            self.delays.since(since).find_moves_shown_by(|tap, all| self.are_enough(tap, all, taps));
+        for (tap, slow) in self.delays.find_moves_shown_by(|tap, all| self.are_enough(tap, all, taps)) {
             // Over so long a time, a quick move that was found in its own would pass for a long one.
             moves.entry(tap).or_insert_with(|| slow.into_iter().filter(|own| !own.grace.is_zero()).collect());
         }
@@ -239,7 +263,7 @@ impl Steering {
     }
 
     /// Whether the series that show a move of a tap's clock are those of many clients, or of most that it has.
-    fn are_enough(&self, tap: usize, followers: &[Follower]) -> bool {
+    fn are_enough(&self, tap: usize, followers: &[Follower], taps: &TapClients) -> bool {
         let mut witnesses = HashSet::default();
         for &Follower { way: (from, to), series } in followers {
             match series {
@@ -253,10 +277,7 @@ impl Steering {
                 _ => witnesses.extend(self.connections.get(&series).map(|&(_, witness)| witness)),
             }
         }
-        let (count, since) = (witnesses.len(), self.newest.saturating_sub(FORGET_SERIES));
-        let ways = self.ways.iter().filter(|((from, to, _), _)| [*from, *to].contains(&(tap as TapId)));
-        witnesses.extend(ways.flat_map(|(_, way)| way.witnesses_since(since)));
-        count >= MANY_CONNECTIONS || 2 * count > witnesses.len()
+        witnesses.len() >= MANY_CONNECTIONS || taps.are_most(&witnesses, tap as TapId)
     }
 
     fn forget(&mut self) {

@@ -4,7 +4,7 @@ use crosstap_config::Identity;
 
 /// The version of all services. Raise the number when a message comes to mean something else. The rest is a digest
 /// of the messages' layouts, which a test of `crosstap-node` works out.
-pub const WIRE_VERSION: &str = "7.1086cae4";
+pub const WIRE_VERSION: &str = "7.5e6d8fec";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Service {

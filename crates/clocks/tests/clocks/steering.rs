@@ -97,6 +97,30 @@ fn hosts_that_acknowledge_before_the_data_move_no_clock_beside_honest_ones() {
 }
 
 #[test]
+fn a_few_clients_with_many_connections_correct_a_clock_and_undo_that() {
+    for (clients, routes) in (2..10).flat_map(|clients| [(clients, SERIES), (clients, SPLIT)]) {
+        let error_us = only(1, |time_us| if time_us < 40_000_000 { 100_000 } else { 0 });
+        let after =
+            |seconds| run_with_clients(seconds, short(routes), |own| own % clients, &error_us).targets_us();
+        assert!(after(40)[1].abs_diff(100_000) < 100, "{clients}: {:?}", after(40));
+        assert_eq!(after(100), [0; 3], "{clients}");
+    }
+}
+
+#[test]
+fn one_client_with_many_connections_moves_no_clock_alone_or_beside_a_few() {
+    for (others, routes) in (0..10).flat_map(|others| [(others, SERIES), (others, SPLIT)]) {
+        let talks = |second| {
+            let forged =
+                (0..9).map(|at| talk(20_000 + 9 * second as u16 + at, second, SPLIT, [-90_000, 8000]));
+            forged.chain(short(routes)(second).into_iter().filter(|_| others > 0)).collect()
+        };
+        let client_of = |own| if own >= 20_000 { 100 } else { own % others };
+        assert_eq!(run_with_clients(60, talks, client_of, |_, _| 0).targets_us(), [0; 3], "{others}");
+    }
+}
+
+#[test]
 fn a_drift_is_told_to_connections_that_last_long_enough_to_suffer() {
     for ppm in [20, -50, 300] {
         let outcome = run(300, long, only(1, |time_us| time_us * ppm / 1_000_000));

@@ -10,7 +10,7 @@ use rand::prelude::*;
 pub const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 const MAX_SKEW: Micros = Micros::from_millis(250);
 
-/// One connection's number, which is also its client's, and its sightings in a second, on true clocks.
+/// One connection's number, which is usually its client's too, and its sightings in a second, on true clocks.
 pub type Talk = (u16, Vec<(TapId, Segment)>);
 
 /// The taps of each direction, from its sender on. They are 100 µs apart.
@@ -59,6 +59,16 @@ impl Outcome {
 
 /// `error_us` gives a tap's clock error at so many microseconds from the start.
 pub fn run(seconds: u64, talks: impl Fn(u64) -> Vec<Talk>, error_us: impl Fn(TapId, i64) -> i64) -> Outcome {
+    run_with_clients(seconds, talks, |number| number, error_us)
+}
+
+/// `client_of` gives the client of the connection with that number.
+pub fn run_with_clients(
+    seconds: u64,
+    talks: impl Fn(u64) -> Vec<Talk>,
+    client_of: impl Fn(u16) -> u16,
+    error_us: impl Fn(TapId, i64) -> i64,
+) -> Outcome {
     let (mut steering, mut outcome) = (Steering::default(), Outcome::default());
     for second in (0..seconds).step_by(2) {
         let (mut sampler, corrections) =
@@ -76,8 +86,9 @@ pub fn run(seconds: u64, talks: impl Fn(u64) -> Vec<Talk>, error_us: impl Fn(Tap
                     },
                 )
             };
-            let [high, low] = port.to_be_bytes();
-            let [client, server] = [([10, 0, high, low], 1024), ([10, 1, 0, 0], 80)].map(SocketAddr::from);
+            let [high, low] = client_of(port).to_be_bytes();
+            let [client, server] =
+                [([10, 0, high, low], 1024 + port), ([10, 1, 0, 0], 80)].map(SocketAddr::from);
             let past = || match sightings.iter().any(|(_, own)| own.flags.any(Flags::SYN)) {
                 true => KeyPast::Nothing,
                 false => KeyPast::Established { client: Side::Low, next_seq: [0; 2] },
