@@ -140,6 +140,11 @@ impl Way {
         self.clients.since(time).map(|own| own.witness)
     }
 
+    /// How many clients have last shown an effect that is early by more than `tolerance`.
+    pub fn early_since(&self, time: CaptureTime, tolerance: SignedMicros) -> usize {
+        self.clients.since(time).filter(|own| own.delay < -tolerance).count()
+    }
+
     /// Effects count that are early by more than `tolerance`. A correction that has changed to `taken` since a word may have
     /// followed a move of the clock, or have mended an older error, so the word must be early in both cases.
     ///

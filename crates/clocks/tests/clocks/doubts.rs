@@ -63,3 +63,23 @@ fn one_client_raises_no_doubt_beside_another_nor_two_beside_more() {
     }
     assert_eq!(doubted(&[early, early, ([1, 0], 5), ([0, 1], 5)]), [].into());
 }
+
+/// The doubts that are raised if each second has a new client, whose answer is early on that way.
+fn doubts_of_sparse(seconds: u16, way: impl Fn(u16) -> [TapId; 2]) -> Vec<(u16, TapId)> {
+    let mut doubts = Doubts::default();
+    let doubt = |second: u16| {
+        let (time, delay) = (START + u64::from(second) * SECOND, SignedMicros::from_millis(-50));
+        let ([from, to], witness) = (way(second), second.into());
+        let own = Precedence { from, to, proof: Proof::Answer, witness, connection: witness, time, delay };
+        doubts.add(own, time + SECOND, SECOND).map(|(tap, _)| (second, tap))
+    };
+    (0..seconds).filter_map(doubt).collect()
+}
+
+#[test]
+fn ten_clients_on_several_ways_raise_a_doubt_of_the_tap_that_they_share() {
+    let expected = Vec::from_iter((9..40).map(|second| (second, 7)));
+    assert_eq!(doubts_of_sparse(40, |second| [(second % 5) as TapId, 7]), expected);
+    assert_eq!(doubts_of_sparse(40, |second| [7, (second % 5) as TapId]), expected);
+    assert_eq!(doubts_of_sparse(10, |second| [7, TapId::from(second == 9)]), []);
+}
