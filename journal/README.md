@@ -40,7 +40,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Fresh frames](fresh-frames.md) | Only a fresh frame moves a live pipe's watermark. |
 | [Named tunnels](bugs/s5-forged-tunnels.md) | Read a tunnel only if it is named, or holds a file's shallowest TCP. |
 | [One clock estimator](one-clock-estimator.md) | Move a clock only where many connections show an effect before its cause, in files and live. |
-| [Current evidence of clocks](current-evidence-of-clocks.md) | Change a correction only when ten clients accuse a clock, and by what has been seen since. Each node doubts round trips by itself. |
+| [Current evidence of clocks](current-evidence-of-clocks.md) | Change a correction only when ten clients, or most of two taps', accuse a clock, and by what has been seen since. Each node doubts round trips by itself. |
 | [ERSPAN](erspan.md) | Order a mirror's frames by its own numbers, and time them by its own clock. |
 | [What agents pass on](what-agents-pass-on.md) | Leave the mirrors' last numbers and all late gaps in the spool directory. |
 | [Live capture](live-capture.md) | Take the watermark from the rings' own state, not from the clock. How far a card's counters can be trusted. |

@@ -19,6 +19,9 @@ Only those in bold were built. The others were rejected by reading the scripts' 
 | | **Nothing after a large change. After a small one it must be early either way** | A correction changes only when a way accuses, so an idle route undoes none |
 | Who may show a drift? | Always ten clients | Three long connections that are all the traffic would have wrong round trips |
 | | **Ten, or most of the tap's** | One stranger among others makes nothing null |
+| Who may show an offset? | **Always ten clients** | Eight proxies [left a clock wrong and unmarked](bugs/few-clients-leave-a-wrong-clock.md), so it was replaced |
+| | Ten, or most of one tap's | A lone stranger is most of the clients of a tap that shares no other traffic |
+| | **Ten, or ten connections of at least two that are most of both taps'** | For a doubt, most of one tap's will do, or the only client of both |
 | A backlog outruns the leader | Shards wait for its review | A round takes seconds, so an outage would be worked off at two to four times real time |
 | | Each record judges by its own negative side | It misses connections whose sides are longer than the step |
 | | **Each node doubts by its own evidence** | It needs no message. It also covers evidence that no correction fits |
@@ -36,6 +39,7 @@ Only those in bold were built. The others were rejected by reading the scripts' 
 The second found two wrong guesses: that a shard [needs only the moves that began last](bugs/long-clock-move-forgotten.md), and that a node [needs no word of a correction](bugs/stranger-keeps-up-a-doubt.md) to forget its doubts.
 
 ## What is left
-- A node sees only its shards' samples. Among many nodes, it may lack ten clients of a way before a quick backlog's records have left.
-- Whoever has ten addresses and both ends can forge a way that has little other traffic.
+- A node sees only its shards' samples. Among many nodes, it may lack ten clients of a tap before a quick backlog's records have left.
+- Whoever has ten addresses and both ends can forge a way that has little other traffic. Two addresses do if neither tap shares more than one other client with any tap.
+- A tap's only client cannot be told from a stranger, if the other tap has more.
 - Live taps compare no clocks across a NAT.

@@ -10,4 +10,4 @@
 
 **Test.** `steered::no_true_clock_…` in `crates/conntrack`.
 
-**Cost.** A cluster whose taps share fewer than ten clients corrects no clock. Whoever has ten addresses can still forge the evidence of a way that has little else.
+**Cost.** Taps that shared fewer than ten clients corrected no clock, which was [a bug](few-clients-leave-a-wrong-clock.md). Whoever has ten addresses can still forge the evidence of a way that has little else.
