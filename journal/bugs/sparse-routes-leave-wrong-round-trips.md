@@ -7,6 +7,7 @@
 **Cause.** A doubt needed ten clients on one way, although five ways accused the same tap. The records had left by then.
 
 **Fix.** A node also counts all the ways from a tap together, and all those to it. They doubt that tap, unless one of them has most of the accusers.
+The first try let words of ten minutes count, and seed 150 of `steered::a_wrong_clock_…` then had null round trips long after the correction. Now those of 30 s do.
 
 **Test.** `ten_clients_on_several_ways_…` in `crates/clocks`.
 

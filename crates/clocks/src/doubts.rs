@@ -11,7 +11,7 @@ use crosstap_timing::{CaptureTime, ClockMove, MINUTE, Micros, SignedMicros};
 
 use crate::bounds::WayName;
 use crate::evidence::{Precedence, Proof};
-use crate::ways::{Accusation, Clients, TapClients, Way};
+use crate::ways::{Accusation, Clients, PRESENCE, TapClients, Way};
 
 const TOLERANCE: SignedMicros = ClockMove::HARMLESS.signed();
 
@@ -90,6 +90,8 @@ impl Doubts {
             return None;
         }
         let ((from, to, proof), took) = (fan, self.fans.lower(fan, until));
+        // Its ways may have raised an earlier doubt without it, and one client must not revive that.
+        self.fans.words.get_mut(&fan)?.forget_before(until.saturating_sub(PRESENCE));
         let accusation = self.fans.words[&fan].accusation(proof, SignedMicros::ZERO, TOLERANCE, |_| false)?;
         let ways = self
             .ways

@@ -17,7 +17,7 @@ pub(crate) const CLIENTS_A_SECOND: usize = 6;
 const FORGET_CLIENTS: Micros = MINUTE.times(10);
 
 /// A client counts among a tap's for so long after its last word.
-const PRESENCE: Micros = SECOND.times(30);
+pub(crate) const PRESENCE: Micros = SECOND.times(30);
 
 #[derive(Default)]
 pub(crate) struct Way {
@@ -148,7 +148,7 @@ impl Way {
     /// Effects count that are early by more than `tolerance`. A correction that has changed to `taken` since a word may have
     /// followed a move of the clock, or have mended an older error, so the word must be early in both cases.
     ///
-    /// If only a few clients accuse, with many connections, `are_enough` decides by those whose latest word is early.
+    /// If only a few clients accuse, with many connections, `are_enough` decides by the present ones whose latest word is early.
     pub fn accusation(
         &self,
         proof: Proof,
@@ -165,7 +165,8 @@ impl Way {
             let [since, after] = [first, first.saturating_sub(1)].map(|at| words[at].time);
             (most < -tolerance).then_some(Accusation { since, after, most })
         };
-        let few = || self.clients.0.iter().filter(|own| is_early(own)).map(|own| own.witness).collect();
+        let present = self.clients.0.back()?.time.saturating_sub(PRESENCE);
+        let few = || self.clients.since(present).filter(|own| is_early(own)).map(|own| own.witness).collect();
         of(&self.clients).or_else(|| of(&self.connections).filter(|_| are_enough(&few())))
     }
 }
