@@ -21,8 +21,9 @@
 **Cause.** Each bad file was tried for a fresh 20 s, whatever `max-lag` was, and however much of it the tap had used.
 
 **Fix.** The tap knows both. It waits for another try only while the lag that it reports stays under three quarters of `max-lag` less two batches: 15 s by default. Beyond that, a quick read is tried once more at once.
-One allowance for all files was not chosen, since a bad sector would then use up the tries of every later error that passes.
+Each file that is given up halves that allowance, until the backlog is sent. The first fix lacked this: sound files earned the lag back, and with six bad ones the cluster gained no ground for 44 s.
+After 120 s of that, it could take itself for overloaded and pause shards.
 
-**Test.** `files_that_stay_unreadable_never_put_the_tap_max_lag_behind` in `crates/agent`.
+**Test.** `files_that_stay_unreadable_never_put_the_tap_max_lag_behind` and `many_unreadable_files_delay_little_…` in `crates/agent`.
 
-**Cost.** By default an error must pass within 15 s, and sooner if the tap is behind already. Sound files earn the allowance back, so many scattered bad ones can make catching up last as long as the outage did.
+**Cost.** By default an error must pass within 15 s, and sooner if the tap is behind already, or the backlog has had bad files. Otherwise its file is a gap, and spooled.

@@ -74,6 +74,22 @@ fn files_that_stay_unreadable_never_put_the_tap_max_lag_behind() {
 }
 
 #[test]
+fn many_unreadable_files_delay_little_and_leave_the_next_outage_its_tries() {
+    let mut rig = after_an_outage(false);
+    rig.run(100 * SECOND);
+    let bad = Vec::from_iter((1..12).map(|own| rig.begin(Trouble::File(10 * own)).unwrap()));
+    rig.cluster.start();
+    rig.run(40 * SECOND);
+    assert!(rig.cluster.committed() >= rig.captured() - 2 * SECOND, "it has not caught up");
+    rig.cluster.stop();
+    rig.run(25 * SECOND);
+    rig.begin(Trouble::File(bad.len() + 9)).unwrap();
+    rig.cluster.start();
+    rig.run(12 * SECOND);
+    assert!(rig.finish().uncounted.iter().all(|slice| bad.contains(&slice.0)));
+}
+
+#[test]
 fn a_damaged_file_stays_for_the_operator() {
     for keeps in [false, true] {
         let mut rig = after_an_outage(keeps);

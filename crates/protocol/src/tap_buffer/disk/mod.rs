@@ -69,6 +69,8 @@ pub(super) struct Disk {
     read_began_at: SteadyTime,
     /// From the first to the latest of the reads that have failed in a row.
     failed_reads: Option<Range<SteadyTime>>,
+    /// How many reads it has given up since the disk last had nothing that memory lacks.
+    unreadable: u8,
     writing: Option<Writing>,
     /// Writes and releases take turns.
     writes_next: bool,
@@ -272,6 +274,9 @@ impl TapBuffer {
     /// Call it once the batch's gaps are noted, and before its slices are queued.
     pub(super) fn note_for_disk(&mut self, batch: &Batch, now: SteadyTime) {
         self.review_inheritance(now);
+        if self.disk.away_bytes == 0 {
+            self.disk.unreadable = 0;
+        }
         let hangs = self.disk.reading.is_some() && now >= self.disk.read_began_at + HUNG_AFTER;
         if hangs && !self.disk.awaits_inheritance() {
             self.queues.iter_mut().filter(|queue| queue.route.is_some()).for_each(ShardQueue::skip_away);

@@ -121,6 +121,7 @@ impl TapBuffer {
             read.as_ref().map_or_else(|&own| own == ReadFault::Failed, |own| !own.failed.is_empty());
         let retry_at = self.note_read(has_failed, &shards, now);
         let retries = retry_at.is_some();
+        self.disk.unreadable = self.disk.unreadable.saturating_add(u8::from(has_failed && !retries));
         let (span, step_start) = (id.from..id.to, self.step_of(id.to - MICROSECOND));
         let lacking = self.shards_where(|queue| queue.away.contains(id.to - MICROSECOND));
         // Where a shard is past the batch, another agent may have delivered it.
@@ -187,6 +188,8 @@ impl TapBuffer {
     fn spare_lag(&self, shards: &[u16]) -> Micros {
         // A watermark moves by whole steps. The last quarter is for the link, and for the reads that follow.
         let most = self.max_lag.saturating_sub(2 * self.hello.step) / 4 * 3;
+        // However many files are bad, the waits add up to little. A backlog that does not shrink would pass for overload.
+        let most = most / 2u64.saturating_pow(self.disk.unreadable.into());
         let nodes =
             BTreeSet::from_iter(shards.iter().filter_map(|&shard| self.queues[usize::from(shard)].route));
         let lags = nodes.into_iter().map(|node| self.backlogs[node].owed(self.sent(node)));
