@@ -14,3 +14,9 @@ once 3.5 s of empty messages have met none. The shipper is first silent for as l
 **Test.** `a_file_is_sent_again_if_the_host_withholds_its_refusal_and_refuses_a_later_datagram`.
 
 **Cost.** Receipts and `--once` take 3.5 s longer. A kill, or a collector's stop, repeats the files of the last 3.5 s. `nix` is now a direct dependency.
+
+## A shaped link
+
+A tester found that the fix sent the first 123 of a file's 2,472 datagrams again and again on a link of 20 Mbit/s. With `IP_RECVERR`, a drop in the host's own queue is `ENOBUFS`,
+which passed for an absent collector. That datagram is now tried again each millisecond, up to 5,000 times.
+The test is `a_datagram_is_tried_again_if_the_own_queue_drops_it_but_not_if_it_is_refused`.

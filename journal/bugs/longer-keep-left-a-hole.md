@@ -16,3 +16,5 @@ Rows that a rule has deleted are not sent again, since that deletion may be a du
 and `neither_a_dropped_day_nor_an_erasure_comes_back_even_with_a_later_refill`, which used to assert that an erasure goes unnoticed.
 
 **Cost.** Every erasure now takes `--accept-missing`. Receipts have a new suffix, and the cursor a new mark. A search that reaches back to expired rows makes three more small queries.
+
+**What is left.** A tester found that an erasure which 0.9.0 has accepted passes for an expiry, since both leave a receipt without blocks. Searches of all earlier time then have a needless note.

@@ -22,3 +22,13 @@ how each end was hidden. A file of 0.9.0 states nothing. If it has a leg, all it
 `a_released_file_with_legs_leaks_nothing_and_its_released_rows_are_still_found`. Its sample `0.9.0-nat` is what 0.9.0 made of the first test's connections.
 
 **Cost.** A footer key, and two columns of a byte. A file of 0.9.0 is decoded twice, and if it has legs its servers are hidden too. One without any leg cannot show that a NAT was declared.
+
+## Files of 0.9.0
+
+A tester found two bugs that the fix had brought.
+
+- The legs of a NAT64 with a /64 no longer joined, since every far end was taken for a /96. The zeros after the IPv4 address now tell the length. The released file's test checks that join.
+  A server whose own address ends with a zero can give too short a length. Its legs then stay apart, and nothing is bare.
+- A server is hidden in an old file with a leg, and real in any other file, so 100 connections with a piece in each gave 200 joined rows. This is open:
+  `a_server_has_one_form_in_released_files_with_and_without_legs`. A cure needs the NATs' prefixes from outside the file, or a join that undoes the forms, and was not tried.
+  The fix stays, since a subscriber's address that has leaked cannot be taken back.

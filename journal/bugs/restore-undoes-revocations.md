@@ -15,3 +15,11 @@ So a tap's key can now revoke, but only with a successor. It sees none but its o
 
 **What is left.** Restored nodes cannot know of a revocation before somebody who does calls them. For a tap's key that is its own agent, or the operator:
 `a_tap_without_an_agent_stays_revoked_after_a_restore`.
+
+## A tap can revoke too much
+
+A tester put the certificate that a renewed node shows every caller into a tap's `revoked.pem`. All nodes stored it, and that node was shut out when it came back with its old file.
+Any genuine certificate counts as a revocation, and nothing shows that the operator ordered it. This is open: `a_tap_revokes_nothing_with_the_certificate_that_a_node_shows_it`.
+
+The cure is a signed order, which changes the notice and `revoked.pem`, and was not tried. Taking no node's revocation from a tap would make a leaked node's key valid again after a restore.
+That is worse than a node that needs its renewed file, so the fix stays.

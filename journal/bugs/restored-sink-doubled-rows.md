@@ -12,3 +12,9 @@ loses them, or the operator keeps them. Meanwhile `--once` and searches of their
 **Test.** `rows_that_a_restored_sink_does_not_know_of_are_reported_until_they_are_kept_or_dropped`.
 
 **Cost.** A run's first round reads the receipts twice. Nothing is found if the backup is older than the cursor's first receipt.
+
+## A shipper that runs on
+
+A tester restored the sink in place under a running shipper, and 880 of 3,852 connections were there twice without a word. Only a run's first round looked for strays, and the next
+replaced the table's list. Now every later round reads a day's list before it replaces it, which costs one more query for each day that has changed.
+The test is `a_running_shipper_reports_rows_that_a_sink_forgets_in_place`.

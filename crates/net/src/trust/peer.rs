@@ -214,6 +214,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a tap has revoked a node's key")]
+    fn a_tap_revokes_nothing_with_the_certificate_that_a_node_shows_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (config, node) = (lone_nodes_config(dir.path()), Identity::Node("n".into()));
+        crosstap_config::renew(dir.path(), &node, DEFAULT_VALIDITY).unwrap();
+        let trust = Trust::new(&config.credentials(&node).unwrap()).unwrap();
+        let [shown, tap] = [node, Identity::Tap("a".into())]
+            .map(|party| Certificate::parse(&config.credentials(&party).unwrap().certificate).unwrap());
+        let tap = FarEnd::new(trust.clone(), End::Caller, tap, [1; 32]);
+        tap.handle_notice(TrustNotice::Revoked(vec![shown.der.clone()])).ok();
+        assert!(trust.revocations().lacks(&shown), "a tap has revoked a node's key");
+    }
+
+    #[test]
     fn a_tap_revokes_no_other_tap() {
         let dir = tempfile::tempdir().unwrap();
         let config = lone_nodes_config(dir.path());

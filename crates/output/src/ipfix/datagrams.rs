@@ -6,6 +6,7 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
+use nix::errno::Errno;
 use nix::sys::socket::{setsockopt, sockopt};
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::{Mutex, MutexGuard};
@@ -19,6 +20,10 @@ const WATCH_TIME: Duration = Duration::from_millis(3500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// The silence after a refusal. It leaves the next refusals to this host's other shippers, which may be watching.
 const REST_TIME: Duration = WATCH_TIME;
+/// A datagram that this host's own queue has dropped is tried again after this time.
+const QUEUE_PAUSE: Duration = Duration::from_millis(1);
+/// A queue that takes nothing in so many tries counts as a link that is down.
+const QUEUE_TRIES: u32 = 5000;
 
 pub struct Datagrams {
     address: String,
@@ -110,7 +115,7 @@ impl Datagrams {
             let mut bytes = Vec::with_capacity(1280);
             session.forget_templates();
             session.write_message(&mut bytes, set, super::now_s());
-            socket.send(&bytes).await
+            until_queued(|| socket.send(&bytes)).await
         };
         match sending.await {
             Ok(_) => state.last_sent = Instant::now(),
@@ -132,10 +137,36 @@ impl Datagrams {
     }
 }
 
+/// With `RECVERR`, a drop in this host's own queue is `ENOBUFS`. That datagram has not left, and says nothing of the collector.
+async fn until_queued<F: Future<Output = io::Result<usize>>>(
+    mut send: impl FnMut() -> F,
+) -> io::Result<usize> {
+    for _ in 1..QUEUE_TRIES {
+        match send().await {
+            Err(error) if error.raw_os_error() == Some(Errno::ENOBUFS as i32) => sleep(QUEUE_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+    send().await
+}
+
 impl State {
     /// The collector's name is then looked up again.
     fn fail(&mut self, error: io::Error) {
         self.errors += 1;
         (self.socket, self.last_error, self.away_since) = (None, error.to_string(), Some(Instant::now()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_datagram_is_tried_again_if_the_own_queue_drops_it_but_not_if_it_is_refused() {
+        for (errno, expected) in [(Errno::ENOBUFS, Some(7)), (Errno::ECONNREFUSED, None)] {
+            let mut outcomes = [Err(errno.into()), Err(errno.into()), Ok(7)].into_iter();
+            assert_eq!(until_queued(|| std::future::ready(outcomes.next().unwrap())).await.ok(), expected);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use crosstap_export::{FormatError, Labels, NatRange, NatRangeMap, RecordFile};
-use crosstap_record::{End, NAT64_LENGTHS, Record, embedded_ipv4};
+use crosstap_record::{End, NAT64_LENGTHS, Record, embedded_ipv4, embedded_octets};
 use ipnet::Ipv6Net;
 
 use super::Pseudonyms;
@@ -63,9 +63,13 @@ impl FileNats {
         let address = if end == End::Client { record.client } else { record.server }.ip().to_canonical();
         let is_well_known = matches!(address, IpAddr::V6(own) if WELL_KNOWN_NAT64.contains(&own));
         let FileNats::Stated(map) = self else {
-            // Both legs give their far end one form, so that they join under a NAT64 of the usual length and any other NAT.
-            let is_far = record.nat.is_some_and(|leg| leg.end != end) && address.is_ipv6();
-            return Form { is_forced: true, nat64: (is_far || is_well_known).then_some(96) };
+            // Both legs give their far end one form, so that they join under a NAT64 and any other NAT.
+            let nat64 = match address {
+                _ if is_well_known => Some(96),
+                IpAddr::V6(own) if record.nat.is_some_and(|leg| leg.end != end) => Some(nat64_length(own)),
+                _ => None,
+            };
+            return Form { is_forced: true, nat64 };
         };
         let is_translated = |address| map.get(address) == Some(NatRange::Translated);
         let (own, length) = match (map.get(address), address) {
@@ -77,5 +81,47 @@ impl FileNats {
             _ => return Form::PLAIN,
         };
         Form { is_forced: is_translated(embedded_ipv4(own, length).into()), nat64: Some(length) }
+    }
+}
+
+/// The length of the prefix, if this is a NAT64's address. Only zeros follow its IPv4 address (RFC 6052, section 2.2).
+/// It is too short if that address itself ends with a zero.
+fn nat64_length(address: Ipv6Addr) -> u8 {
+    let fits = |&length: &u8| address.octets()[embedded_octets(length)[3] + 1..].iter().all(|&own| own == 0);
+    NAT64_LENGTHS.into_iter().filter(fits).min().unwrap_or(96)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "its pieces do not join")]
+    fn a_server_has_one_form_in_released_files_with_and_without_legs() {
+        let pseudonyms = Pseudonyms::new(&format!("{:064}", 1), &["100.64.0.0/10".parse().unwrap()]).unwrap();
+        let record = Record {
+            server: "192.0.2.80:443".parse().unwrap(),
+            nat: None,
+            ..crosstap_testkit::RecordMaker::new(1, 4).next().unwrap()
+        };
+        let [with, without] =
+            [FileNats::Unstated, FileNats::Stated(crosstap_export::NatRanges::default().map())]
+                .map(|nats| nats.form(&pseudonyms, &record, End::Server));
+        assert_eq!(with, without, "its pieces do not join");
+    }
+
+    /// These are the examples of RFC 6052.
+    #[test]
+    fn a_nat64s_address_shows_the_length_of_its_prefix() {
+        let addresses = [
+            "2001:db8:c000:221::",
+            "2001:db8:1c0:2:21::",
+            "2001:db8:122:c000:2:2100::",
+            "2001:db8:122:3c0:0:221::",
+            "2001:db8:122:344:c0:2:2100:0",
+            "2001:db8:122:344::192.0.2.33",
+        ];
+        let lengths = addresses.map(|address| nat64_length(address.parse().unwrap()));
+        assert_eq!(lengths, [32, 40, 48, 56, 64, 96]);
     }
 }

@@ -292,18 +292,34 @@ impl<'a> Stock<'a> {
         if self.has_compared() {
             return Ok(());
         }
-        let earlier = self.table.stated(&self.sink_id).await?.filter(|own| own.shipper == self.cursor.name());
-        let known = async |day| Ok(expected(&self.read(self.cursor.receipts_of_day(day)).await?));
-        for (day, list) in earlier.into_iter().flat_map(|own| own.lists) {
-            if !list.is_of(&known(day).await?) {
-                // In this order, since another share may be delivering.
-                let mut blocks = self.table.listed_blocks(&self.sink_id, day).await?;
-                let known = known(day).await?;
-                blocks.retain(|block| known.binary_search_by_key(&block.id, |own| own.id).is_err());
-                self.ask(self.cursor.note_strays(day, blocks)).await?;
+        for (day, list) in self.own_statement().await?.into_iter().flat_map(|own| own.lists) {
+            if !list.is_of(&expected(&self.read(self.cursor.receipts_of_day(day)).await?)) {
+                self.receipts_with_strays(day).await?;
             }
         }
         Ok(())
+    }
+
+    async fn own_statement(&self) -> Result<Option<Statement>, DeliveryFailure> {
+        Ok(self.table.stated(&self.sink_id).await?.filter(|own| own.shipper == self.cursor.name()))
+    }
+
+    /// The day's receipts, once they name every block of the table's list.
+    async fn receipts_with_strays(&self, day: u64) -> Result<Vec<ReceiptList>, DeliveryFailure> {
+        // In this order, since another share may be delivering.
+        let mut blocks = match self.table.listed_blocks(&self.sink_id, day).await {
+            // Its user may keep no lists.
+            Err(DeliveryFailure::Lasting(_)) => Vec::new(),
+            listed => listed?,
+        };
+        let lists = self.read(self.cursor.receipts_of_day(day)).await?;
+        let known = expected(&lists);
+        blocks.retain(|block| known.binary_search_by_key(&block.id, |own| own.id).is_err());
+        if blocks.is_empty() || self.own_statement().await?.is_none() {
+            return Ok(lists);
+        }
+        self.ask(self.cursor.note_strays(day, blocks)).await?;
+        self.read(self.cursor.receipts_of_day(day)).await
     }
 
     fn of_all_days(&self, blocks: impl Fn(&Day) -> &Vec<Block>) -> Vec<Block> {
@@ -313,7 +329,11 @@ impl<'a> Stock<'a> {
     /// The receipts are read before the table is asked, so it has had each of their blocks.
     async fn compare(&self, day: u64, rules: u64, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
         let as_of = self.table.server_time().await?;
-        let mut lists = self.read(self.cursor.receipts_of_day(day)).await?;
+        // The sink may have been restored since this run wrote the list that it is about to replace.
+        let mut lists = match self.has_compared() {
+            true => self.receipts_with_strays(day).await?,
+            false => self.read(self.cursor.receipts_of_day(day)).await?,
+        };
         for list in &mut lists {
             self.name_blocks(list).await?;
         }

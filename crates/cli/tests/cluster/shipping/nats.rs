@@ -219,6 +219,7 @@ fn a_released_file_with_legs_leaks_nothing_and_its_released_rows_are_still_found
     assert_hidden(&printed);
     succeed(&mut source.ship(&format!("--once --to {new} {key}")));
     assert_eq!(joined(&new, &format!("--address fd00:1::7 {key}"))[0]["pieces"], 2);
+    assert_eq!(joined(&new, &format!("--address 198.51.100.8 {key}"))[0]["pieces"], 2, "under a /64");
     for is_upgraded in [false, true] {
         is_upgraded.then(|| succeed(&mut source.ship(&format!("--once --name hidden --to {old} {key}"))));
         for end in ROLES.as_flattened().iter().filter(|end| !end.is_empty()) {

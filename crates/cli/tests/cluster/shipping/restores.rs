@@ -434,3 +434,22 @@ fn rows_that_a_restored_sink_does_not_know_of_are_reported_until_they_are_kept_o
         }
     }
 }
+
+#[test]
+fn a_running_shipper_reports_rows_that_a_sink_forgets_in_place() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.add_day(1);
+    succeed(&mut rig.ship("--once"));
+    let lists = |rig: &Rig| rig.server.sql("SELECT uniqExact(records) FROM flows.crosstap_progress");
+    let (earlier, follower) = (lists(&rig), Job::start(&mut rig.ship("")));
+    rig.source.maker.time = day_start(2);
+    let records = Vec::from_iter(rig.source.maker.by_ref().take(3));
+    rig.source.publish("analyze-0-7", &records);
+    wait_for("the day's list", || (lists(&rig) != earlier).then_some(()));
+
+    for folder in ["connections/2026-01-03", "shippers/archive/connections/2026-01-03"] {
+        std::fs::remove_dir_all(rig.source.sink().join(folder)).unwrap();
+    }
+    rig.source.publish("analyze-0-8", &records[..1]);
+    wait_for("an error", || follower.has_printed("that the sink does not know of").then_some(()));
+}
