@@ -12,3 +12,5 @@ The first try let words of ten minutes count, and seed 150 of `steered::a_wrong_
 **Test.** `ten_clients_on_several_ways_…` in `crates/clocks`.
 
 **Cost.** A node keeps each sampled word three times. The correction still waits for one way to accuse.
+
+**Still open.** The script passed once, before the limit of 30 s. With it, 2 records were still off by over 10 ms, and none had a negative side. The cause is not known.
