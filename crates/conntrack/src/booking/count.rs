@@ -119,8 +119,8 @@ pub(super) fn follow(
         let counted = Some(standing.apply(timed.unwrap_or(Opening::untimed(new.handshake, new.path))));
         let blank = Booking { taps: [&new.taps[0][..], &new.taps[1]], scope, ..blank };
         out.book(&Booking { order: order_among(&new), counted, ..blank });
-        if let Some(baseline) = baseline.filter(|_| earlier.is_none() && stood.scope == scope && !is_turned) {
-            move_retries(&blank, old, baseline, out);
+        if let Some(baseline) = baseline.filter(|_| earlier.is_none() && !is_turned) {
+            move_retries(&blank, (old, stood.scope), baseline, out);
         }
     }
     Counted::As(standing)
@@ -235,28 +235,57 @@ pub(super) fn move_early_retries(
         let Booking { taps, scope, .. } = *booking;
         move_retries(
             &Booking { time: first_time(record), taps, scope, ..Booking::blank(record) },
-            old,
+            (old, scope),
             baseline,
             out,
         );
     }
 }
 
-/// The retries so far go with the count to the taps of `blank`, since that is where a success takes them back.
-fn move_retries(blank: &Booking, old: &HandshakeOutcome, baseline: &Baseline, out: &mut dyn TrackerOutput) {
+/// The retries so far go with the count to the taps and the scope of `blank`, since that is where a success takes them back.
+fn move_retries(
+    blank: &Booking,
+    (old, old_scope): (&HandshakeOutcome, Option<PartialScope>),
+    baseline: &Baseline,
+    out: &mut dyn TrackerOutput,
+) {
     let retries = baseline.traffic.each_ref().map(|traffic| traffic.counts[Traffic::HANDSHAKE_RETRIES]);
     let old_taps = [&old.taps[0][..], &old.taps[1]];
-    if retries == [0, 0] || old_taps == blank.taps {
+    if retries == [0, 0] || (old_taps, old_scope) == (blank.taps, blank.scope) {
         return;
     }
-    for (taps, sign) in [(old_taps, -1), (blank.taps, 1)] {
-        let traffic = retries.map(|count| {
-            let mut traffic = Traffic { known: 1 << Traffic::HANDSHAKE_RETRIES, ..Traffic::default() };
-            traffic.counts[Traffic::HANDSHAKE_RETRIES] = count.saturating_mul(sign);
-            traffic
-        });
-        out.book(&Booking { taps, traffic, ..*blank });
+    for (taps, scope, sign) in [(old_taps, old_scope, -1), (blank.taps, blank.scope, 1)] {
+        let traffic = retries.map(|count| only_retries(count.saturating_mul(sign)));
+        out.book(&Booking { taps, scope, traffic, ..*blank });
     }
+}
+
+/// Takes an attempt's retries out of `booking`, and books them in the `scope` of its count. A success takes back all of them
+/// at once, so they must not lie partly in what reports use and partly in what they leave out.
+#[cold]
+pub(super) fn book_retries_in(
+    scope: Option<PartialScope>,
+    booking: &mut Booking,
+    out: &mut dyn TrackerOutput,
+) {
+    let retries =
+        booking.traffic.each_mut().map(|own| std::mem::take(&mut own.counts[Traffic::HANDSHAKE_RETRIES]));
+    if retries != [0, 0] {
+        let Booking { time, taps, record, .. } = *booking;
+        out.book(&Booking {
+            time,
+            taps,
+            scope,
+            traffic: retries.map(only_retries),
+            ..Booking::blank(record)
+        });
+    }
+}
+
+fn only_retries(count: i64) -> Traffic {
+    let mut traffic = Traffic { known: 1 << Traffic::HANDSHAKE_RETRIES, ..Traffic::default() };
+    traffic.counts[Traffic::HANDSHAKE_RETRIES] = count;
+    traffic
 }
 
 /// Takes back the count of a record that has turned out to be the other direction of an older one.

@@ -51,7 +51,7 @@ impl BookedLinks {
                 now,
             }
         };
-        let booking = LinkBooking {
+        let mut booking = LinkBooking {
             record,
             passages: [
                 connection.passages(direction(client, &record.c2s, &period.traffic[0]), rules),
@@ -60,6 +60,12 @@ impl BookedLinks {
             rtt: period.rtt,
             scope: period.scope,
         };
+        for passage in booking.passages.iter_mut().flatten().filter(|own| own.missed_bytes != [0; 2]) {
+            // Late packets come out of turn, so a tap can seem to have skipped bytes, and that can show at any later time.
+            if !is_left_out && marks.had_late_packets(record, record.first_seen) {
+                passage.missed_bytes = [0; 2];
+            }
+        }
         if booking.passages.iter().flatten().any(Passage::is_news) {
             let time =
                 record.first_seen.max(record.last_seen.saturating_sub(BOOKING_PERIOD))..record.last_seen;

@@ -275,12 +275,22 @@ impl<'a> Bookkeeper<'a> {
         let time = record.resumed_from.filter(is_followed).unwrap_or_else(|| count::first_time(record));
         if time.floor(MINUTE) != booking.time.floor(MINUTE) && traffic::has_attempts_packets(&booking) {
             let traffic = traffic::take_retries(&mut booking);
-            self.out.book(&Booking { time, traffic, rtt: Default::default(), ..booking });
+            self.book_traffic(&mut Booking { time, traffic, rtt: Default::default(), ..booking }, counted);
         }
-        if traffic::is_news(&booking) {
-            self.out.book(&booking);
-        }
+        self.book_traffic(&mut booking, counted);
         counted
+    }
+
+    #[inline(always)]
+    fn book_traffic(&mut self, booking: &mut Booking, counted: Counted) {
+        if let Counted::As(standing) = counted
+            && standing.scope != booking.scope
+        {
+            count::book_retries_in(standing.scope, booking, &mut self.out);
+        }
+        if traffic::is_news(booking) {
+            self.out.book(booking);
+        }
     }
 
     /// The scope of all that a record holds at `now`.

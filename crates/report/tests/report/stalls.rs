@@ -232,10 +232,7 @@ async fn nor_does_any_report_on_nats() {
     for seed in seeds(3) {
         let (stalls, sinks) = runs(seed, "nat=30%").await;
         for [found, right] in &sinks {
-            let mut claims = false_claims(found, right).await;
-            // That is the open bug of `late_packets_blame_no_mirror`.
-            claims.retain(|claim| !claim.ends_with("missed_bytes is 1 for 0"));
-            assert_eq!(claims, [""; 0], "seed {seed}: {stalls:?}");
+            assert_eq!(false_claims(found, right).await, [""; 0], "seed {seed}: {stalls:?}");
         }
     }
 }
@@ -248,7 +245,6 @@ async fn late_packets_add_no_loss_to_a_later_minute() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "missed_bytes is")]
 async fn late_packets_blame_no_mirror() {
     let (_, [[found, right], _]) = &runs(31, "nat=0%").await;
     assert_eq!(false_claims(found, right).await, [""; 0]);
@@ -354,4 +350,71 @@ async fn a_link_that_dies_while_a_tap_is_behind_gets_no_other_called_dead() {
             );
         }
     }
+}
+
+/// Clients behind the taps `peer`, `core` and `edge`, which begin one after another from the second 30 on and upload for some
+/// seconds. In the `dead` seconds nothing of theirs gets further than the tap `last`, and they try again.
+fn uploads(last: TapId, dead: Range<u64>) -> Workload {
+    let (dead, mut sightings) = (at(dead.start)..at(dead.end), Vec::new());
+    for number in 0..60u8 {
+        let [client, server] = [10, 192].map(|net| SocketAddr::from(([net, 0, 2, number], 443)));
+        let (key, client) = FlowKey::of(client, server).unwrap();
+        let (mut time, mut ip_id) = (at(30) + u64::from(number) * 410 * MILLISECOND, 0);
+        let mut send = |pause, sender, flags, [seq, ack, len]: [u32; 3]| {
+            time += pause;
+            for back_off in [1, 2, 4, 8, 16] {
+                ip_id += 1;
+                let is_lost = sender == client && dead.contains(&time);
+                for (hop, tap) in (0..).zip(if sender == client { [0, 1, 2] } else { [2, 1, 0] }) {
+                    let (time, ttl, blank) =
+                        (time + u64::from(hop) * MILLISECOND, 60 - hop, Segment::default());
+                    let segment =
+                        Segment { time, sender, flags, seq, ack, len, ttl, ip_id, window: 999, ..blank };
+                    sightings.extend((!is_lost || tap <= last).then_some((tap, Packet { key, segment })));
+                }
+                if !is_lost {
+                    break;
+                }
+                time += back_off * SECOND;
+            }
+        };
+        let soon = 10 * MILLISECOND;
+        send(soon, client, Flags::SYN, [0; 3]);
+        send(soon, client.other(), Flags::SYN | Flags::ACK, [0, 1, 0]);
+        send(soon, client, Flags::ACK, [1, 1, 0]);
+        for seq in (1..12_000).step_by(1000) {
+            send(SECOND, client, Flags::ACK, [seq, 1, 1000]);
+            send(soon, client.other(), Flags::ACK, [1, seq + 1000, 0]);
+        }
+    }
+    sightings.sort_by_key(|(_, packet)| packet.segment.time);
+    let names = ["peer", "core", "edge"].map(|tap| (tap.into(), "main".into()));
+    Workload::of(sightings, Labels::new(names.into(), PrefixGroups::default()))
+}
+
+#[tokio::test]
+async fn a_mirror_has_not_missed_what_came_late_although_that_shows_only_after_a_dead_link() {
+    for dead in [41..51, 44..60, 47..57, 47..66] {
+        let stalls = [Stall { tap: 1, seconds: 36..54, given_up: None }];
+        for row in
+            uploads(0, dead.clone()).sink(&stalls, None).await.report(ReportKind::Taps, &options("")).await
+        {
+            assert_eq!(row["missed_bytes"].as_u64().unwrap_or(0), 0, "{dead:?}: {row}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn handshakes_that_succeed_after_a_stall_leave_no_retries() {
+    let mut wrong = Vec::new();
+    for (last, dead) in [(0, 34..50), (1, 34..50), (0, 44..60), (1, 44..60)] {
+        let load = uploads(last, dead.clone());
+        for given_up in [None, Some(36), Some(46)] {
+            let found = load.sink(&[Stall { tap: 1, seconds: 36..54, given_up }], None).await;
+            let retries =
+                &found.report(ReportKind::Loss, &options("--by total")).await[0]["handshake_retries"];
+            wrong.extend((retries != 0).then(|| format!("{last} {dead:?} {given_up:?}: {retries}")));
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
 }
