@@ -139,6 +139,8 @@ impl World<'_> {
             self.hosts[leader].disk.log = Some(self.raft.cluster.clone());
         }
         self.ends.follow(&self.raft.cluster);
+        let passed = self.raft.cluster.highest_position();
+        self.tap_disks.iter_mut().for_each(|disk| disk.passed = passed);
         for file in command.commits().iter().flat_map(|commit| &commit.files) {
             if self.raft.cluster.object(file.object.id).is_some() {
                 self.raft.changes_before.entry(file.path.clone()).or_insert(self.changes.len());

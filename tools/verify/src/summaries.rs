@@ -73,8 +73,7 @@ impl Summaries {
         labels: &Labels,
     ) -> Vec<String> {
         let records: Vec<_> = records.into_iter().collect();
-        let (connections, mut all) = (connections(records.iter().copied()), Aggregate::default());
-        self.minutes.values().for_each(|minute| all.merge(&total(&minute.summary)));
+        let (connections, all) = (connections(records.iter().copied()), self.whole_run());
         let of_tries = [Traffic::HANDSHAKE_PACKETS, Traffic::HANDSHAKE_RETRIES, Traffic::RETRANSMISSIONS];
         let slack = |column| match of_tries.iter().any(|&at| Traffic::COLUMNS[at] == column) {
             true => unordered_tries(&connections),
@@ -87,6 +86,12 @@ impl Summaries {
             .map(|(column, sum)| format!("{column}: {} in summaries, {sum} in records", sum_of(&all, column)))
             .chain(self.differences_in_missing_taps(&records, labels))
             .collect()
+    }
+
+    fn whole_run(&self) -> Aggregate {
+        let mut all = Aggregate::default();
+        self.minutes.values().for_each(|minute| all.merge(&total(&minute.summary)));
+        all
     }
 
     /// Each tap is named in a minute as often as by the records that ended in it.
@@ -175,6 +180,7 @@ impl Summaries {
             );
             differences.extend(found.into_iter().map(|difference| format!("{time} has {difference}")));
         }
+        differences.extend(differences_in_whole_run(&[self, reference].map(Summaries::whole_run), &hurt));
         let [own, wanted] = [self, reference].map(|one| {
             let links = one.minutes.values().flat_map(|minute| minute.summary.tables.links.rows());
             links.map(|(_, link)| link.lost.0).sum::<i64>()
@@ -362,7 +368,7 @@ fn differences_in_totals(
     for (column, slack) in slacks.chain([("connections", surplus..=surplus)]) {
         let (all, wanted) = (sum_of(own, column), sum_of(wanted, column));
         let (own, is_right) = if Traffic::COLUMNS[Traffic::JUDGED].contains(&column) {
-            // No report shows what is left out of these, and a later minute may take that back.
+            // A later minute may take back what is left out of these, so `differences_in_whole_run` bounds that.
             let used = own.traffic.signed_sum(column).map_or(0, |sum| sum.0);
             let is_gap = [Traffic::GAPS, Traffic::GAP_BYTES].iter().any(|&at| Traffic::COLUMNS[at] == column);
             let is_low_enough = used <= wanted || (!is_gap && used.max(all) - wanted <= *slack.end());
@@ -385,6 +391,19 @@ fn differences_in_totals(
         differences.push(format!("the handshakes and paths {own:?}, not {wanted:?}"));
     }
     differences
+}
+
+/// How the judged counts of all minutes, used or left out, differ by more than the `hurt` connections explain, as they were
+/// found and as they are right.
+fn differences_in_whole_run([own, wanted]: &[Aggregate; 2], hurt: &[Vec<Vec<&Record>>; 2]) -> Vec<String> {
+    let [more, fewer] = hurt.each_ref().map(|all| held_by(all.iter()));
+    let differs = |at: usize| {
+        let column = Traffic::COLUMNS[at];
+        let (own, wanted) = (sum_of(own, column), sum_of(wanted, column));
+        (!(-fewer[at]..=more[at]).contains(&(own - wanted)))
+            .then(|| format!("the whole run has {own} {column}, not {wanted}"))
+    };
+    Traffic::JUDGED.filter_map(differs).collect()
 }
 
 /// The most that these connections can have added to each of the traffic's columns.

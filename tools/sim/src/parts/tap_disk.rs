@@ -23,7 +23,9 @@ pub struct TapDisk {
     pub has_held: BTreeSet<(BatchId, u16)>,
     /// The feeds whose tap a later agent has at present.
     pub replaced: Vec<u64>,
-    /// The batches that those wrote only after that. The later agent had to go on without them.
+    /// The position of the foremost shard.
+    pub passed: CaptureTime,
+    /// The batches that replaced agents wrote only after a shard had gone on without them.
     pub came_late: BTreeSet<BatchId>,
     /// The times of the files that have been damaged.
     pub damaged: Vec<Range<CaptureTime>>,
@@ -69,7 +71,8 @@ impl TapDisk {
             WriteJob::Write(_) if self.is_full => return false,
             WriteJob::Write(BatchWrite { id, note: Some(note), slices, .. }) => {
                 self.has_held.extend(slices.iter().map(|slice| (id, slice.shard)));
-                self.came_late.extend(self.replaced.contains(&id.feed).then_some(id));
+                self.came_late
+                    .extend((self.replaced.contains(&id.feed) && id.from < self.passed).then_some(id));
                 let file =
                     WaitingFile { note: messages::encode(&note), slices, unreadable: Some(Vec::new()) };
                 self.files.insert(id, file);
