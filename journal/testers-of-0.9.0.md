@@ -13,9 +13,14 @@ All testers were models that wrote none of the code. Each find was shown on unch
 Four testers had 15 to 30 minutes each. They showed 26 bugs, of which 16 came from the fixes, and two checkers that had become looser. Every area's fixes had some.
 The fixed ones are in [bugs/](bugs/), and the others in the [known issues](../docs/known-issues.md).
 
+A fifth had 20 minutes for the fixes of those finds, and only read about half of them. It showed four bugs, which are open. Two came from those fixes: the shorter wait for a
+[bad file](bugs/read-error-deletes-a-batch.md) gives up a backlog after a brief further error, and [a few clients](bugs/few-clients-leave-a-wrong-clock.md) can again move a true clock. Neither fix was undone,
+since each mends a likelier fault, and 0.9.0 is worse in both cases. For the first, a bad file should be passed over without holding its shards up. For the second, a tap's clients should include those that it shares with no other.
+
 A live upgrade from 0.9.0 gave 34,288 records, none partial or late. 28 takeovers on three nodes left no gap or spool.
 
 ## Leads
+- While any other tap is missing, a moved route that returns to a failed mirror leaves its tap `live`. Its records have the scope `other_taps`.
 - History `latefail` 920000: a link's `rtt_max_us` was 208,795 for 188,810. 0.9.0 passes that check.
 - History `lategap` 910026 had 2 more connections in reports than joined rows, and `lateidle` 910049 had 1,175 `handshake_retries` for 1,213.
 - After `abandon` within 18 s of a tap's payment, reports called that tap missing for good, in one run. `retire-tap` during a debt leaves its note.

@@ -108,11 +108,26 @@ fn a_few_clients_with_many_connections_correct_a_clock_and_undo_that() {
 }
 
 #[test]
+#[should_panic(expected = "a true clock is moved")]
+fn two_clients_move_no_clock_of_taps_that_share_no_others() {
+    let forged = |second| {
+        (0..9).map(|at| talk(20_000 + 9 * second as u16 + at, second, SPLIT, [-90_000, 110_000])).collect()
+    };
+    assert_eq!(
+        run_with_clients(60, forged, |own| own % 2, |_, _| 0).targets_us(),
+        [0; 3],
+        "a true clock is moved"
+    );
+}
+
+#[test]
 fn one_client_with_many_connections_moves_no_clock_alone_or_beside_a_few() {
-    for (others, routes) in (0..10).flat_map(|others| [(others, SERIES), (others, SPLIT)]) {
+    let cases = (0..10).flat_map(|others| [(others, SERIES), (others, SPLIT)]);
+    // No offset fits the first forgery, and one fits the second.
+    for ((others, routes), back_us) in cases.flat_map(|case| [(case, 8000), (case, 110_000)]) {
         let talks = |second| {
             let forged =
-                (0..9).map(|at| talk(20_000 + 9 * second as u16 + at, second, SPLIT, [-90_000, 8000]));
+                (0..9).map(|at| talk(20_000 + 9 * second as u16 + at, second, SPLIT, [-90_000, back_us]));
             forged.chain(short(routes)(second).into_iter().filter(|_| others > 0)).collect()
         };
         let client_of = |own| if own >= 20_000 { 100 } else { own % others };

@@ -36,6 +36,16 @@ fn an_error_that_passes_costs_nothing_whether_it_meets_a_read_or_a_listing() {
 }
 
 #[test]
+#[should_panic(expected = "the backlog is given up")]
+fn an_error_that_passes_within_max_lag_costs_nothing() {
+    let mut rig = after_an_outage(false);
+    rig.begin(Trouble::Store);
+    rig.cluster.start();
+    rig.run(19 * SECOND);
+    assert!(rig.finish().uncounted.is_empty(), "the backlog is given up");
+}
+
+#[test]
 fn a_file_that_cannot_be_read_for_long_costs_no_other_and_goes_to_the_spool_once_it_can() {
     for is_inherited in [false, true] {
         let mut rig = after_an_outage(false);
